@@ -30,7 +30,8 @@ class GuidesIT {
     @Test
     void setUpANewsroom() throws Exception {
         assertThat(follow("set-up-a-newsroom.md"))
-                .contains("3 of 3 hosts have roster 2", "Two of the newsroom", "The ledger is real.", "Ada Lindqvist, ");
+                .contains(
+                        "3 of 3 hosts have roster 2", "Two of the newsroom", "The ledger is real.", "Ada Lindqvist, ");
     }
 
     @Test

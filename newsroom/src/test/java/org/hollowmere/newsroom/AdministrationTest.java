@@ -1,29 +1,29 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.admin.Administration;
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.testing.Disks;
-import java.nio.file.Files;
-import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.JournalistId;
-import org.hollowmere.newsroom.admin.JournalistNames;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.newsroom.admin.RosterFile;
-import org.hollowmere.store.group.Seating;
-import java.security.SecureRandom;
-import org.hollowmere.core.crypto.Seed;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Administration.Leaving;
+import org.hollowmere.newsroom.admin.JournalistNames;
+import org.hollowmere.newsroom.admin.RosterFile;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The administrator's folder. */
 class AdministrationTest {
@@ -47,7 +47,8 @@ class AdministrationTest {
         Administration admin = Administration.create(root, "The Courier", 2, 30, TODAY);
         for (List<String> names : List.of(List.of(plain, variant), List.of(variant, plain))) {
             admin.addJournalist(journalist(names.getFirst()));
-            assertThatThrownBy(() -> admin.addJournalist(journalist(names.getLast()))).hasMessageContaining("in the roster already");
+            assertThatThrownBy(() -> admin.addJournalist(journalist(names.getLast())))
+                    .hasMessageContaining("in the roster already");
             admin.removeJournalist("\uFEFF" + names.getLast() + "\r\n");
             assertThat(admin.roster().terms().journalists()).isEmpty();
         }
@@ -101,7 +102,8 @@ class AdministrationTest {
             newsroom.admin.renew(35, 7);
             newsroom.publish();
             assertThat(newsroom.publishedRoster().oldestStoredDay(today)).isEqualTo(today - 30);
-            assertThat(newsroom.publishedRoster().all(RosterEntry.Renewal.class)).allMatch(each -> each.signedOn() == today);
+            assertThat(newsroom.publishedRoster().all(RosterEntry.Renewal.class))
+                    .allMatch(each -> each.signedOn() == today);
         }
     }
 
@@ -119,7 +121,8 @@ class AdministrationTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 4})
     void aNewsroomHasTwoOrThreeHosts(int hosts, @TempDir Path root) {
-        assertThatThrownBy(() -> Administration.create(root.resolve("stick"), "The Courier", hosts, 30, TODAY)).hasMessageContaining("three hosts");
+        assertThatThrownBy(() -> Administration.create(root.resolve("stick"), "The Courier", hosts, 30, TODAY))
+                .hasMessageContaining("three hosts");
         assertThat(root).isEmptyDirectory();
     }
 
@@ -131,14 +134,17 @@ class AdministrationTest {
         Files.copy(root.resolve("stick").resolve(left), folder.resolve(left));
 
         assertThatThrownBy(() -> Administration.open(folder, TODAY)).hasMessageContaining("root.key is missing");
-        assertThatThrownBy(() -> Administration.create(folder, "The Courier", 2, 30, TODAY)).hasMessageContaining("root.key is missing");
-        assertThat(folder.resolve(left)).hasSameBinaryContentAs(root.resolve("stick").resolve(left));
+        assertThatThrownBy(() -> Administration.create(folder, "The Courier", 2, 30, TODAY))
+                .hasMessageContaining("root.key is missing");
+        assertThat(folder.resolve(left))
+                .hasSameBinaryContentAs(root.resolve("stick").resolve(left));
     }
 
     @Test
     void aNewsroomThatWasLeftUnfinishedCanBeMadeAgain(@TempDir Path folder) throws Exception {
         Path obstacle = Files.createDirectories(folder.resolve("invitation.svg.draft/in the way"));
-        assertThatThrownBy(() -> Administration.create(folder, "The Courier", 2, 30, TODAY)).hasMessageStartingWith("Cannot use");
+        assertThatThrownBy(() -> Administration.create(folder, "The Courier", 2, 30, TODAY))
+                .hasMessageStartingWith("Cannot use");
         assertThat(folder.resolve("roster")).exists();
         Files.delete(obstacle);
 
@@ -169,7 +175,10 @@ class AdministrationTest {
         spare.replaceHost("2", Leaving.RETIRED);
         Administration both = merged(stick, spare);
         assertThat(both.file().seatings()).map(both.file()::label).containsExactly("4.1", "4.2", "3");
-        assertThat(both.file().seatings()).map(both.folder()::describeKey).element(1).isEqualTo("its key is kept elsewhere");
+        assertThat(both.file().seatings())
+                .map(both.folder()::describeKey)
+                .element(1)
+                .isEqualTo("its key is kept elsewhere");
 
         assertThatThrownBy(() -> both.replaceHost("4", Leaving.RETIRED)).hasMessageContaining("no host 4");
         both.replaceHost("4.2", Leaving.RETIRED);
@@ -190,7 +199,8 @@ class AdministrationTest {
     void noPageIsWrittenWithAnInvitationToARemovedHost(@TempDir Path folder) throws Exception {
         Administration stick = Administration.create(folder, "The Courier", 2, 30, TODAY);
         stick.replaceHost("1", Leaving.RETIRED);
-        assertThatThrownBy(() -> stick.writePage("")).isInstanceOfSatisfying(Problem.class, e -> assertThat(e.hint()).contains("newsroom invite"));
+        assertThatThrownBy(() -> stick.writePage(""))
+                .isInstanceOfSatisfying(Problem.class, e -> assertThat(e.hint()).contains("newsroom invite"));
 
         String link = stick.invite(List.of()).link();
         stick.writePage("");
@@ -208,12 +218,14 @@ class AdministrationTest {
     void ofTwoCommandsAtOnceTheSecondIsRefused(@TempDir Path folder) throws Exception {
         Administration.create(folder, "The Courier", 3, 30, TODAY);
         Administration.edit(folder, TODAY, first -> {
-            assertThatThrownBy(() -> Administration.edit(folder, TODAY, second -> second.addJournalist(BEN))).hasMessageContaining("Another command");
+            assertThatThrownBy(() -> Administration.edit(folder, TODAY, second -> second.addJournalist(BEN)))
+                    .hasMessageContaining("Another command");
             first.addJournalist(ADA);
         });
         Administration.edit(folder, TODAY, second -> second.addJournalist(BEN));
 
-        assertThat(Administration.open(folder, TODAY).roster().terms().journalists()).containsExactly(ADA, BEN);
+        assertThat(Administration.open(folder, TODAY).roster().terms().journalists())
+                .containsExactly(ADA, BEN);
     }
 
     private static List<Integer> numbers(Administration admin) {
@@ -222,8 +234,10 @@ class AdministrationTest {
 
     /** The first, as after both have been published. */
     private static Administration merged(Administration first, Administration second) throws Exception {
-        List<Seating> seatings = first.file().seats().merge(second.file().seats()).seatings();
-        new RosterFile(first.roster().merge(second.roster()), seatings, Optional.empty(), 0, 0).write(first.folder().roster());
+        List<Seating> seatings =
+                first.file().seats().merge(second.file().seats()).seatings();
+        new RosterFile(first.roster().merge(second.roster()), seatings, Optional.empty(), 0, 0)
+                .write(first.folder().roster());
         return Administration.open(first.folder().path(), TODAY);
     }
 

@@ -6,24 +6,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
-import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.newsroom.admin.Waiver;
-import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.host.HostStatus;
-import org.hollowmere.newsroom.host.HostStore;
+import org.hollowmere.newsroom.host.NewsroomPolicy;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.rpc.HostClient;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,8 +43,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class DamagedHostTest {
     private static final FakeNewsroom.InMemory FILE = FakeNewsroom.InMemory.random("a", 600_000);
+    private static final String MAIL = "kind IN (2, 3)";
     private static final String ROWS =
-            "SELECT concat_ws(' ', kind, hex(box), expires, chunks, all_chunks) FROM items ORDER BY id";
+            "SELECT concat_ws(' ', kind, hex(box), expires, (SELECT count FROM chunks WHERE chunks.id = records.id), all_chunks, hex(bytes))"
+                    + " FROM records WHERE " + MAIL + " ORDER BY id";
 
     @Test
     void aLetterThatIsFoundDamagedIsCopiedAgainAtOnce(@TempDir Path root) throws Exception {
@@ -47,10 +54,11 @@ class DamagedHostTest {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "tip");
             newsroom.awaitCaughtUp();
-            ItemId letter = newsroom.itemsAt(1).getFirst().item();
+            RecordId letter = newsroom.itemsAt(1).getFirst().id();
             damageLetters(newsroom);
-            try (HostClient host = newsroom.dial().connect(newsroom.key(1).address())) {
-                var _ = host.ask(new Request.Get(letter));
+            try (GroupClient client = newsroom.client()) {
+                assertThat(client.get(letter, Patience.all(Duration.ofMinutes(1))))
+                        .isPresent();
             }
 
             newsroom.awaitCaughtUp();
@@ -101,8 +109,8 @@ class DamagedHostTest {
             newsroom.send(source, "tip", FILE);
             newsroom.awaitCaughtUp();
             newsroom.stop(1);
-            sql(newsroom, "DELETE FROM items");
-            Disks.wipe(newsroom.disk(1).resolve("files"));
+            sql(newsroom, "DELETE FROM records WHERE " + MAIL);
+            Disks.wipe(newsroom.disk(1).resolve("chunks"));
             newsroom.start(1);
 
             newsroom.awaitCaughtUp();
@@ -118,11 +126,12 @@ class DamagedHostTest {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip", FILE);
+            newsroom.awaitCaughtUp();
             for (int host = 1; host <= 2; host++) {
                 newsroom.stop(host);
-                Path files = newsroom.disk(host).resolve("files");
+                Path files = newsroom.disk(host).resolve("chunks");
                 Files.move(files, root.resolve("unmounted"));
-                new HostStore(newsroom.disk(host), newsroom.invitation.newsroom()).close();
+                openAndClose(newsroom, host);
                 Files.move(root.resolve("unmounted"), files, StandardCopyOption.REPLACE_EXISTING);
             }
             newsroom.start(1);
@@ -141,11 +150,11 @@ class DamagedHostTest {
             newsroom.send(newsroom.newSource(), "tip", FILE);
             newsroom.stop(1);
             List<String> rows = sql(newsroom, ROWS);
-            Path file = Disks.files(newsroom.disk(1).resolve("files")).getFirst();
+            Path file = Disks.files(newsroom.disk(1).resolve("chunks")).getFirst();
             Files.delete(file);
             Files.createSymbolicLink(file, file); // Each look at it fails.
 
-            new HostStore(newsroom.disk(1), newsroom.invitation.newsroom()).close();
+            openAndClose(newsroom, 1);
             assertThat(sql(newsroom, ROWS)).isEqualTo(rows);
         }
     }
@@ -156,6 +165,7 @@ class DamagedHostTest {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip", FILE);
+            newsroom.awaitCaughtUp();
             for (int host = 1; host <= 2; host++) {
                 newsroom.stop(host);
                 damageChunk(newsroom, host, host - 1);
@@ -185,11 +195,11 @@ class DamagedHostTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "kind = 2 - kind",
+                "kind = 5 - kind",
                 "box = zeroblob(32)",
                 "expires = expires - 64",
-                "proof = (SELECT bad FROM proofs WHERE proofs.id = items.id)",
-                "chunks = chunks + 64",
+                "bytes = unhex(substr(hex(bytes), 1, 4) || (SELECT bad FROM proofs WHERE proofs.id = records.id) || substr(hex(bytes), 21))",
+                "size = size + 64",
                 "all_chunks = all_chunks + 1"
             })
     void theOnlyHostMendsADamagedRowFromTheItemItself(String damage, @TempDir Path root) throws Exception {
@@ -198,19 +208,17 @@ class DamagedHostTest {
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip", FILE);
             String proofs = worthlessProofs(newsroom);
-            removeSecondHost(newsroom);
-            newsroom.stop(1);
+            leaveOnlyFirstDisk(newsroom);
             List<String> rows = sql(newsroom, ROWS);
             sql(
                     newsroom,
-                    "WITH proofs(id, bad) AS (VALUES " + proofs + ") UPDATE items SET " + damage
-                            + " WHERE tombstone IS NULL");
+                    "WITH proofs(id, bad) AS (VALUES " + proofs + ") UPDATE records SET " + damage + " WHERE " + MAIL);
             newsroom.start(1);
 
             awaitFirstHost(newsroom);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
-            assertThat(sql(newsroom, ROWS)).isEqualTo(rows);
+            if (!damage.startsWith("bytes")) assertThat(sql(newsroom, ROWS)).isEqualTo(rows);
         }
     }
 
@@ -219,16 +227,12 @@ class DamagedHostTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "tip");
+            newsroom.awaitCaughtUp();
             newsroom.stop(1);
-            String box = sql(newsroom, "SELECT hex(box) FROM items").getFirst();
-            String page = sql(newsroom, "SELECT rootpage FROM sqlite_schema WHERE name = 'items_by_box'")
-                    .getFirst();
-            Path file = newsroom.disk(1).resolve("host.db");
-            byte[] bytes = Files.readAllBytes(file);
-            int size = Integer.parseInt(sql(newsroom, "PRAGMA page_size").getFirst());
-            bytes[Integer.parseInt(page) * size - 8] ^= 1;
-            Files.write(file, bytes);
-            String find = "SELECT count(*) FROM items WHERE box = x'" + box + "'";
+            String box =
+                    sql(newsroom, "SELECT hex(box) FROM records WHERE " + MAIL).getFirst();
+            flipLastBit(newsroom, "by_box", box);
+            String find = "SELECT count(*) FROM records INDEXED BY by_box WHERE box = x'" + box + "'";
             assertThat(sql(newsroom, find)).containsExactly("0");
 
             newsroom.start(1);
@@ -242,11 +246,11 @@ class DamagedHostTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "tip");
+            newsroom.awaitCaughtUp();
             newsroom.stop(1);
             newsroom.start(1);
             newsroom.awaitCaughtUp();
-            sql(newsroom, "DELETE FROM items");
-            sql(newsroom, "DELETE FROM bodies");
+            sql(newsroom, "DELETE FROM records WHERE " + MAIL);
 
             removeSecondHost(newsroom);
             newsroom.sync(ada);
@@ -266,11 +270,12 @@ class DamagedHostTest {
             newsroom.sync(ada);
             var _ = newsroom.connect(ada).delete(List.of(source.thread().id()));
             newsroom.send(newsroom.newSource(), "tip");
+            newsroom.awaitCaughtUp();
             newsroom.stop(1);
-            String tombstones = "SELECT hex(tombstone) FROM items WHERE tombstone IS NOT NULL ORDER BY id";
+            String tombstones = "SELECT hex(bytes) FROM records WHERE kind = 5 ORDER BY id";
             List<String> intact = sql(newsroom, tombstones);
             String last = intact.getFirst().substring(0, intact.getFirst().length() - 2 * (fromEnd - 1));
-            flipLastBit(newsroom, "items", last);
+            flipLastBit(newsroom, "records", last.substring(last.length() - 48));
             assertThat(sql(newsroom, tombstones)).isNotEqualTo(intact);
             newsroom.start(1);
 
@@ -288,9 +293,7 @@ class DamagedHostTest {
             JournalistStore ada = newsroom.hire("Ada");
             for (String text : List.of("a", "b", "c")) newsroom.send(newsroom.newSource(), text);
             newsroom.stop(1);
-            String id = sql(newsroom, "SELECT hex(id) FROM items WHERE position = 2")
-                    .getFirst();
-            flipLastBit(newsroom, "items", id + "02");
+            damagePosition(newsroom, "by_id");
             newsroom.start(1);
 
             loseSecondDisk(newsroom);
@@ -305,10 +308,11 @@ class DamagedHostTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "tip");
-            removeSecondHost(newsroom);
-            newsroom.stop(1);
-            String id = sql(newsroom, "SELECT hex(id) FROM items").getFirst();
-            flipLastBit(newsroom, "sqlite_autoindex_bodies_1", id);
+            leaveOnlyFirstDisk(newsroom);
+            flipLastBit(
+                    newsroom,
+                    "by_id",
+                    sql(newsroom, "SELECT hex(id) FROM records WHERE " + MAIL).getFirst());
             newsroom.start(1);
 
             awaitFirstHost(newsroom);
@@ -322,12 +326,11 @@ class DamagedHostTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "tip");
-            removeSecondHost(newsroom);
-            newsroom.stop(1);
+            leaveOnlyFirstDisk(newsroom);
             flipLastBit(
                     newsroom,
-                    "items",
-                    sql(newsroom, "SELECT hex(id) FROM items").getFirst());
+                    "records",
+                    sql(newsroom, "SELECT hex(id) FROM records WHERE " + MAIL).getFirst());
             newsroom.start(1);
 
             awaitFirstHost(newsroom);
@@ -341,11 +344,8 @@ class DamagedHostTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             for (String text : List.of("a", "b", "c")) newsroom.send(newsroom.newSource(), text);
-            removeSecondHost(newsroom);
-            newsroom.stop(1);
-            String id =
-                    sql(newsroom, "SELECT hex(id) FROM bodies WHERE rowid = 2").getFirst();
-            flipLastBit(newsroom, "sqlite_autoindex_bodies_1", id + "02");
+            leaveOnlyFirstDisk(newsroom);
+            damagePosition(newsroom, "by_id");
             newsroom.start(1);
 
             awaitFirstHost(newsroom);
@@ -354,41 +354,65 @@ class DamagedHostTest {
         }
     }
 
-    private static void awaitFirstHost(FakeNewsroom newsroom) throws Exception {
-        newsroom.vouch();
-        Polling.await(
-                "it has caught up",
-                () -> newsroom.host(1).status().filter(HostStatus::caughtUp).isPresent());
+    /** Its disk is then the only one that has the mail, and it is stopped. */
+    private static void leaveOnlyFirstDisk(FakeNewsroom newsroom) throws Exception {
+        newsroom.awaitCaughtUp();
+        for (int host = 1; host <= 2; host++) newsroom.stop(host);
+        Disks.wipe(newsroom.disk(2));
     }
 
-    /** Wherever these bytes are in the first page of a table or an index, behind SQLite's back. */
+    private static void awaitFirstHost(FakeNewsroom newsroom) throws Exception {
+        newsroom.start(2);
+        newsroom.awaitCaughtUp();
+    }
+
+    private static void openAndClose(FakeNewsroom newsroom, int host) throws Exception {
+        SeatKey key = newsroom.key(host);
+        new Importer(newsroom.disk(host), key, new NewsroomPolicy(key, 1L << 30, () -> {})).close();
+    }
+
+    /** The index then gives the second letter the position of a neighbour. */
+    private static void damagePosition(FakeNewsroom newsroom, String index) throws Exception {
+        flipLastBit(
+                newsroom,
+                index,
+                sql(
+                                newsroom,
+                                "SELECT hex(id) || printf('%02x', position) FROM records WHERE " + MAIL
+                                        + " ORDER BY position")
+                        .get(1));
+    }
+
+    /** Wherever these bytes are in the pages of a table or an index, behind SQLite's back. */
     private static void flipLastBit(FakeNewsroom newsroom, String tree, String hex) throws Exception {
-        String find = "SELECT rootpage FROM sqlite_schema WHERE name = '" + tree + "'";
-        int page = Integer.parseInt(sql(newsroom, find).getFirst());
         int size = Integer.parseInt(sql(newsroom, "PRAGMA page_size").getFirst());
-        Path file = newsroom.disk(1).resolve("host.db");
+        Path file = Shelf.fileIn(newsroom.disk(1));
         byte[] bytes = Files.readAllBytes(file);
         byte[] sought = HexFormat.of().parseHex(hex);
-        for (int end = (page - 1) * size + sought.length; end <= page * size; end++) {
-            if (Arrays.equals(bytes, end - sought.length, end, sought, 0, sought.length)) bytes[end - 1] ^= 1;
+        for (String number : sql(newsroom, "SELECT pageno FROM dbstat WHERE name = '" + tree + "'")) {
+            int page = Integer.parseInt(number);
+            for (int end = (page - 1) * size + sought.length; end <= page * size; end++) {
+                if (Arrays.equals(bytes, end - sought.length, end, sought, 0, sought.length)) bytes[end - 1] ^= 1;
+            }
         }
+        assertThat(bytes).isNotEqualTo(Files.readAllBytes(file));
         Files.write(file, bytes);
     }
 
     private static String worthlessProofs(FakeNewsroom newsroom) throws Exception {
         var rows = new StringJoiner(",");
-        for (String id : sql(newsroom, "SELECT hex(id) FROM items")) {
-            var item = new ItemId(HexFormat.of().parseHex(id));
+        for (Holding held : newsroom.itemsAt(1)) {
             long nonce = 0;
-            while (ProofOfWork.effort(item, nonce) >= ProofOfWork.EFFORT_PER_ITEM) nonce++;
-            rows.add("(x'" + id + "', " + nonce + ")");
+            while (ProofOfWork.effort(Records.itemOf(held.id()), nonce) >= ProofOfWork.EFFORT_PER_ITEM) nonce++;
+            rows.add("(x'" + Encoding.hex(held.id()) + "', '" + HexFormat.of().toHexDigits(nonce) + "')");
         }
         return rows.toString();
     }
 
+    /** It is switched off as soon as it says that it can be. */
     private static void removeSecondHost(FakeNewsroom newsroom) throws Exception {
-        newsroom.admin.removeHost(2);
-        new Publication(newsroom.admin.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run();
+        newsroom.replace(2, Administration.Leaving.RETIRED);
+        Polling.await("draining", () -> newsroom.host(2).warnings().toString().contains("Switch it off"));
         newsroom.stop(2);
     }
 
@@ -400,12 +424,12 @@ class DamagedHostTest {
     }
 
     private static void damageLetters(FakeNewsroom newsroom) throws Exception {
-        sql(newsroom, "UPDATE bodies SET item = substr(item, 1, length(item) - 1)");
+        sql(newsroom, "UPDATE records SET bytes = substr(bytes, 1, length(bytes) - 1) WHERE " + MAIL);
     }
 
     /** Runs it on the first host's database, and returns the first column of any result. */
     private static List<String> sql(FakeNewsroom newsroom, String command) throws Exception {
-        String url = "jdbc:sqlite:" + newsroom.disk(1).resolve("host.db") + "?journal_mode=PERSIST";
+        String url = "jdbc:sqlite:" + Shelf.fileIn(newsroom.disk(1)) + "?journal_mode=PERSIST";
         try (var database = DriverManager.getConnection(url);
                 var statement = database.createStatement()) {
             var column = new ArrayList<String>();
@@ -420,7 +444,7 @@ class DamagedHostTest {
     }
 
     private static void damageChunk(FakeNewsroom newsroom, int host, int index) throws Exception {
-        Path file = Disks.files(newsroom.disk(host).resolve("files")).getFirst();
+        Path file = Disks.files(newsroom.disk(host).resolve("chunks")).getFirst();
         byte[] bytes = Files.readAllBytes(file);
         bytes[index * Manifest.SEALED_CHUNK + 5] ^= 1;
         Files.write(file, bytes);

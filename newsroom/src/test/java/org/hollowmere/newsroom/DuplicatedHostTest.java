@@ -1,23 +1,23 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.core.crypto.Address;
-import java.io.IOException;
-import org.hollowmere.newsroom.journalist.JournalistStore;
-import java.util.List;
-import org.hollowmere.newsroom.host.NewsroomHost;
-import java.nio.file.Path;
-import org.hollowmere.store.Polling;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.source.SourceSession;
-import org.hollowmere.store.protocol.Standing;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.hollowmere.newsroom.rpc.Upload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.host.NewsroomHost;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Standing;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -32,8 +32,10 @@ class DuplicatedHostTest {
             SourceSession visit = newsroom.visit(newsroom.newSource());
             NewsroomHost duplicate = startDuplicate(newsroom);
             newsroom.awaitState(1, Standing.State.OUSTED);
-            assertThat(FakeNewsroom.isConfirmed(() -> visit.send("during", List.of(), Upload.ProgressListener.NONE))).isFalse();
-            Polling.await("it says why", () -> newsroom.host(1).warnings().toString().contains("Another machine"));
+            assertThat(FakeNewsroom.isConfirmed(() -> visit.send("during", List.of(), Upload.ProgressListener.NONE)))
+                    .isFalse();
+            Polling.await(
+                    "it says why", () -> newsroom.host(1).warnings().toString().contains("Another machine"));
 
             newsroom.moveTo(1, duplicate);
             newsroom.awaitCaughtUp();
@@ -53,9 +55,12 @@ class DuplicatedHostTest {
             newsroom.sync(ada);
             NewsroomHost duplicate = startDuplicate(newsroom);
 
-            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isFalse();
+            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id())))
+                    .isFalse();
             newsroom.admin.removeJournalist("Ben");
-            assertThat(newsroom.publish().holders()).hasSize(2).doesNotContain(newsroom.key(1).address());
+            assertThat(newsroom.publish().holders())
+                    .hasSize(2)
+                    .doesNotContain(newsroom.key(1).address());
 
             newsroom.moveTo(1, duplicate);
             newsroom.awaitCaughtUp();
@@ -119,14 +124,16 @@ class DuplicatedHostTest {
                 if (from.equals(hosts.get(1)) && to.equals(hosts.get(0))) throw new IOException("it has turned away");
             };
             try (NewsroomHost _ = startDuplicate(newsroom)) {
-                assertThat(FakeNewsroom.isConfirmed(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))).isFalse();
+                assertThat(FakeNewsroom.isConfirmed(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE)))
+                        .isFalse();
             }
         }
     }
 
     private static NewsroomHost startDuplicate(FakeNewsroom newsroom) throws Exception {
         NewsroomHost duplicate = newsroom.startDuplicate(1);
-        Polling.await("the duplicate to serve", () -> duplicate.store().standing().state() == Standing.State.SERVING);
+        Polling.await(
+                "the duplicate to serve", () -> duplicate.store().standing().state() == Standing.State.SERVING);
         return duplicate;
     }
 

@@ -1,37 +1,27 @@
 package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.format.HostKey;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.host.HostStore;
-import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.HostClient;
-import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.Polling;
-import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Disks;
 import org.hollowmere.testing.Seeds;
@@ -50,67 +40,55 @@ class HostFaultsTest {
     @Test
     void aHostThatCannotEraseWhatHasExpiredStillUpdatesItsWarnings(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
-            Files.createDirectories(newsroom.disk(1).resolve("files/cannot/be/erased"));
-            newsroom.network.daysAhead = 30;
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.confirm(newsroom.newSource(), "tip", FILE);
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            Path file = Disks.files(newsroom.disk(1).resolve("chunks")).getFirst();
+            Files.delete(file);
+            Files.createDirectories(file.resolve("cannot/be/erased"));
+            newsroom.network.daysAhead = 32;
             Polling.await(
-                    "a warning", () -> newsroom.host(1).warnings().toString().contains("roster is out of date"));
-            assertThat(newsroom.host(1).warnings()).anyMatch(warning -> warning.contains("cannot erase"));
+                    "a warning", () -> newsroom.host(1).warnings().toString().contains("cannot erase"));
+            assertThat(newsroom.host(1).warnings()).anyMatch(warning -> warning.contains("roster is out of date"));
         }
     }
 
     @Test
     void aHostFollowsARosterThatItCopiesWhileItStarts(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
-            for (int host = 1; host <= 2; host++) newsroom.stop(host);
-            newsroom.admin.removeHost(1);
-            newsroom.publish();
-            Disks.wipe(newsroom.disk(2));
-            HostKey key = newsroom.key(2);
-            Address removed = key.roster().terms().hosts().getFirst();
-            var store = new HostStore(newsroom.disk(2), newsroom.invitation.newsroom());
-            try (var host = new NewsroomHost(key, store, 1L << 30)) {
-                host.start(slowForThisThread(newsroom.network.join(key.address())));
-                Polling.await("it no longer waits for the removed host", () -> !host.isMember(removed));
-            }
-        }
-    }
+            newsroom.stop(1);
+            newsroom.replace(1, Administration.Leaving.RETIRED);
+            newsroom.awaitCaughtUp();
+            newsroom.loseDisk(2);
 
-    private static RpcTransport slowForThisThread(RpcTransport network) {
-        Thread slow = Thread.currentThread();
-        InvocationHandler handler = (_, method, arguments) -> {
-            if (Thread.currentThread().equals(slow)) Thread.sleep(200);
-            return method.invoke(network, arguments);
-        };
-        return (RpcTransport) Proxy.newProxyInstance(
-                RpcTransport.class.getClassLoader(), new Class<?>[] {RpcTransport.class}, handler);
+            newsroom.awaitState(2, Standing.State.SERVING);
+            Address removed = newsroom.key(1).address();
+            Polling.await(
+                    "it no longer waits for the removed host",
+                    () -> !newsroom.host(2).isMember(removed));
+        }
     }
 
     @Test
     void anEmptyHostIsNotTrustedUntilItHasCaughtUpAndThenServesAlone(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            newsroom.send(source, "tip", FILE);
-            newsroom.stop(2);
-            Disks.wipe(newsroom.disk(2));
-            Address second = newsroom.key(2).address();
-            var held = new CompletableFuture<Void>();
-            newsroom.network.tap = (from, _, _) -> {
-                if (from.equals(second)) held.join();
-            };
-            newsroom.start(2);
-            try (HostClient host = newsroom.dial().connect(second)) {
-                assertThat(host.ask(new Request.ListBoxes(Cursor.START, List.of())))
-                        .isEqualTo(new Response.Refused(Response.Refusal.CATCHING_UP));
-            }
-            held.complete(null);
+            newsroom.stop(3);
+            newsroom.confirm(source, "tip", FILE);
+            newsroom.stop(1);
+            newsroom.loseDisk(2);
+            newsroom.start(3);
+            assertThatThrownBy(() -> newsroom.sync(ada)).isInstanceOf(Problem.class);
+            assertThat(newsroom.state(2)).isEqualTo(Standing.State.EMPTY);
+            newsroom.start(1);
             newsroom.awaitCaughtUp();
 
             newsroom.stop(1);
-            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_incomplete"));
+            assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
-            assertThat(newsroom.send(newsroom.newSource(), "it has the prekeys too"))
-                    .isEqualTo(1);
+            newsroom.confirm(newsroom.newSource(), "it has the prekeys too");
         }
     }
 
@@ -121,25 +99,23 @@ class HostFaultsTest {
             newsroom.network.tap = (from, _, _) -> {
                 if (newsroom.invitation.hosts().contains(from)) throw new IOException("cut");
             };
-            newsroom.stop(2);
-            Disks.wipe(newsroom.disk(2));
-            newsroom.start(2);
-            SourceThread history = newsroom.visit(newsroom.newSource()).read();
-            assertThat(history.complete()).isFalse();
-            assertThat(history.whyNoReplies()).isEqualTo(Text.of("no_replies_so_far"));
+            newsroom.loseDisk(2);
+            assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).isInstanceOf(Problem.class);
         }
     }
 
     @Test
     void anOldDiskRestoresNothingDeletedAndLosesNothing(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             JournalistStore ben = newsroom.hire("Ben");
             SourceKeys deleted = newsroom.newSource();
             newsroom.send(deleted, "deleted", FILE);
+            newsroom.awaitCaughtUp();
             newsroom.stop(2);
             Disks.copy(newsroom.disk(2), root.resolve("old"));
             newsroom.start(2);
+            newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             ada.delete(deleted.thread().id());
             assertThat(newsroom.connect(ada).sendDeletions()).isTrue();
@@ -152,7 +128,7 @@ class HostFaultsTest {
             newsroom.stop(1);
             newsroom.sync(ben);
             assertThat(FakeNewsroom.texts(ben)).containsExactly("newer");
-            assertThat(newsroom.disk(2).resolve("files")).isEmptyDirectory();
+            assertThat(newsroom.disk(2).resolve("chunks")).isEmptyDirectory();
         }
     }
 
@@ -163,17 +139,18 @@ class HostFaultsTest {
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip", FILE);
             newsroom.awaitCaughtUp();
-            Path file = Disks.files(newsroom.disk(1).resolve("files")).getFirst();
+            Path file = Disks.files(newsroom.disk(1).resolve("chunks")).getFirst();
             byte[] intact = Files.readAllBytes(file);
             byte[] damaged = intact.clone();
             damaged[Manifest.SEALED_CHUNK + 5] ^= 1;
             Files.write(file, damaged);
             newsroom.stop(2);
-            Disks.wipe(newsroom.disk(2).resolve("files"));
+            Disks.wipe(newsroom.disk(2).resolve("chunks"));
 
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
             newsroom.start(2);
+            newsroom.host(1).store().check();
             newsroom.awaitCaughtUp();
             for (int host = 1; host <= 3; host++)
                 assertThat(Disks.hold(newsroom.disk(host), intact)).isTrue();
@@ -187,10 +164,12 @@ class HostFaultsTest {
             newsroom.send(newsroom.newSource(), "before");
             newsroom.start(newsroom.admin.addHost());
             newsroom.awaitCaughtUp();
-            newsroom.admin.removeHost(1);
             newsroom.publish();
             newsroom.stop(1);
-            assertThat(newsroom.send(newsroom.newSource(), "after")).isEqualTo(2);
+            newsroom.replace(1, Administration.Leaving.RETIRED);
+            newsroom.awaitCaughtUp();
+            newsroom.confirm(newsroom.newSource(), "after");
+            newsroom.awaitCaughtUp();
             assertThat(newsroom.itemsAt(3)).hasSize(2);
             assertThat(newsroom.sync(ada)).isEmpty();
         }

@@ -1,56 +1,58 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.admin.Administration;
-import java.util.ArrayList;
-import org.hollowmere.newsroom.journalist.Backup;
-import org.hollowmere.testing.Disks;
-import java.sql.DriverManager;
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.store.FaultyDisk;
-import org.hollowmere.node.store.FileFormat;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.io.IOException;
-import org.hollowmere.store.disk.Importer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Administration.Leaving;
+import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.journalist.JournalistStore;
-import java.util.List;
-import org.hollowmere.store.record.Listed;
-import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Phrase;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.host.NewsroomPolicy;
+import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.upgrade.OldHostFolder;
 import org.hollowmere.newsroom.upgrade.OldHostKey;
 import org.hollowmere.newsroom.upgrade.OldRoster;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.hollowmere.newsroom.format.Phrase;
-import org.hollowmere.store.Polling;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.store.record.Selection;
-import java.util.Set;
+import org.hollowmere.node.store.FileFormat;
+import org.hollowmere.store.FaultyDisk;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Shelf;
-import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.core.wire.WireWriter;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import org.hollowmere.newsroom.FakeNewsroom.InMemory;
-import org.hollowmere.newsroom.admin.Administration.Leaving;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -68,10 +70,12 @@ class MigrationTest {
     @Test
     void hostsDesksBackupsInvitationsAndPhrasesCarryOn() throws Exception {
         copy(2);
-        assertThatThrownBy(() -> Administration.open(root.resolve("admin"), day)).hasMessageContaining("newsroom migrate");
+        assertThatThrownBy(() -> Administration.open(root.resolve("admin"), day))
+                .hasMessageContaining("newsroom migrate");
         try (FakeNewsroom newsroom = migrate()) {
             for (int host = 1; host <= 2; host++) newsroom.start(host);
-            Polling.await("the advice", () -> newsroom.host(1).warnings().toString().contains("newsroom migrate"));
+            Polling.await(
+                    "the advice", () -> newsroom.host(1).warnings().toString().contains("newsroom migrate"));
             assertThat(newsroom.publish().holders()).hasSize(2);
             newsroom.awaitCaughtUp();
 
@@ -84,12 +88,14 @@ class MigrationTest {
                 JournalistStore desk = newsroom.unlock(root.resolve(name));
                 assertThat(newsroom.sync(desk)).noneMatch(FakeNewsroom::warnsOfLoss);
                 assertThat(texts(desk, source)).as(name).containsExactly("fetched", "reply", "unfetched", "new");
-                assertThat(ledger(desk, source)).isEqualTo(InMemory.random("ledger", 270_000).bytes());
+                assertThat(ledger(desk, source))
+                        .isEqualTo(InMemory.random("ledger", 270_000).bytes());
                 if (name.equals("Ben")) assertThat(FakeNewsroom.texts(desk)).doesNotContain("deleted");
             }
             JournalistStore carl = newsroom.unlock(root.resolve("Carl"));
             assertThatThrownBy(() -> newsroom.sync(carl)).isInstanceOf(Problem.class);
-            assertThat(Disks.files(newsroom.disk(2))).noneMatch(file -> file.toString().contains("host.db"));
+            assertThat(Disks.files(newsroom.disk(2)))
+                    .noneMatch(file -> file.toString().contains("host.db"));
 
             newsroom.start(newsroom.admin.addHost());
             newsroom.awaitCaughtUp();
@@ -120,7 +126,9 @@ class MigrationTest {
             for (int host = 1; host <= 5; host++) newsroom.start(host);
             assertThat(newsroom.publish().holders()).hasSize(3);
             for (int host : List.of(4, 5)) {
-                Polling.await("draining", () -> newsroom.host(host).warnings().toString().contains("Switch it off"));
+                Polling.await(
+                        "draining",
+                        () -> newsroom.host(host).warnings().toString().contains("Switch it off"));
                 newsroom.stop(host);
             }
             assertThatAdaHasEverything(newsroom, 1000);
@@ -179,11 +187,14 @@ class MigrationTest {
             for (int host = 1; host <= 2; host++) newsroom.start(host);
             newsroom.publish();
             Administration spare = Administration.migrate(root.resolve("spare"), Optional.empty(), day);
-            assertThatThrownBy(() -> Publication.publish(spare.folder().roster(), newsroom.network.join(), Publication.Options.NONE))
+            assertThatThrownBy(() -> Publication.publish(
+                            spare.folder().roster(), newsroom.network.join(), Publication.Options.NONE))
                     .hasMessageContaining("Another copy of the folder has been migrated");
 
             // Even if a hostile host gets hold of the spare's entries.
-            assertThat(newsroom.publishedRoster().merge(spare.roster()).terms().journalists()).map(Journalist::name).containsExactly("Ada", "Ben");
+            assertThat(newsroom.publishedRoster().merge(spare.roster()).terms().journalists())
+                    .map(Journalist::name)
+                    .containsExactly("Ada", "Ben");
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada", "Ben");
         }
     }
@@ -194,13 +205,17 @@ class MigrationTest {
         Path folder = root.resolve("admin");
         for (String step : List.of("roster.old", "roster")) {
             Path obstacle = Files.createDirectories(folder.resolve(step + ".draft/in the way"));
-            assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day)).isInstanceOf(Problem.class);
+            assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day))
+                    .isInstanceOf(Problem.class);
             assertThat(folder.resolve("roster")).hasSameBinaryContentAs(DATA.resolve("hosts-2/admin/roster"));
             Files.delete(obstacle);
         }
         Roster roster = Administration.migrate(folder, Optional.empty(), day).roster();
-        assertThat(roster.all(RosterEntry.Dismissal.class)).map(each -> each.journalist().name()).containsExactly("Carl");
-        assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day)).hasMessageContaining("migrated already");
+        assertThat(roster.all(RosterEntry.Dismissal.class))
+                .map(each -> each.journalist().name())
+                .containsExactly("Carl");
+        assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day))
+                .hasMessageContaining("migrated already");
     }
 
     /** The folder is copied before each operation that makes something durable, and each copy is imported anew. */
@@ -210,14 +225,18 @@ class MigrationTest {
         SeatKey key = OldHostKey.parseAny(Files.readString(root.resolve("admin/host-2.key")));
         Path folder = root.resolve("host-2");
         var copies = new ArrayList<Path>();
-        Set<String> whole = FaultyDisk.watching(() -> {
-            copies.add(root.resolve("killed-" + copies.size()));
-            Disks.copy(folder, copies.getLast());
-        }, () -> importAll(folder, key));
+        Set<String> whole = FaultyDisk.watching(
+                () -> {
+                    copies.add(root.resolve("killed-" + copies.size()));
+                    Disks.copy(folder, copies.getLast());
+                    return true;
+                },
+                () -> importAll(folder, key));
 
         assertThat(whole).hasSizeGreaterThan(4).anyMatch(holding -> holding.endsWith("2 chunks"));
         assertThat(copies).hasSizeGreaterThan(5);
-        for (Path killed : copies) assertThat(importAll(killed, key)).as(killed.toString()).isEqualTo(whole);
+        for (Path killed : copies)
+            assertThat(importAll(killed, key)).as(killed.toString()).isEqualTo(whole);
     }
 
     @Test
@@ -226,9 +245,11 @@ class MigrationTest {
         SeatKey key = OldHostKey.parseAny(Files.readString(root.resolve("admin/host-2.key")));
         Path damaged = root.resolve("damaged");
         Disks.copy(root.resolve("host-2"), damaged);
-        try (var database = DriverManager.getConnection("jdbc:sqlite:" + damaged.resolve("host.db")); var statement = database.createStatement()) {
+        try (var database = DriverManager.getConnection("jdbc:sqlite:" + damaged.resolve("host.db"));
+                var statement = database.createStatement()) {
             statement.execute("UPDATE items SET proof = proof + 1, expires = 0, chunks = 0");
-            statement.execute("DELETE FROM items WHERE rowid = (SELECT max(rowid) FROM items WHERE kind = 0 AND tombstone IS NULL)");
+            statement.execute(
+                    "DELETE FROM items WHERE rowid = (SELECT max(rowid) FROM items WHERE kind = 0 AND tombstone IS NULL)");
         }
         assertThat(importAll(damaged, key)).isEqualTo(importAll(root.resolve("host-2"), key));
     }
@@ -237,20 +258,23 @@ class MigrationTest {
     void theKeyOfAnotherNewsroomImportsAndErasesNothing() throws Exception {
         copy(2);
         SeatKey other = OldHostKey.parseAny(Files.readString(DATA.resolve("hosts-1/admin/host-1.key")));
-        assertThatThrownBy(() -> new NewsroomHost(root.resolve("host-2"), other, 1L << 30)).hasMessageContaining("this host key");
+        assertThatThrownBy(() -> new NewsroomHost(root.resolve("host-2"), other, 1L << 30))
+                .hasMessageContaining("this host key");
         assertThat(root.resolve("host-2/host.db")).hasSameBinaryContentAs(DATA.resolve("hosts-2/host-2/host.db"));
         assertThat(Shelf.fileIn(root.resolve("host-2"))).doesNotExist();
     }
 
     @Test
     void rostersAndHostKeysOfEveryVersionAreRead() throws Exception {
-        var vectors = new java.util.Properties();
+        var vectors = new Properties();
         try (var in = Files.newInputStream(DATA.resolve("vectors.txt"))) {
             vectors.load(in);
         }
         Invitation invitation = Invitation.parse(vectors.getProperty("invitation"));
-        Address third = OldHostKey.parseAny(vectors.getProperty("key of host 3")).address();
-        assertThat(OldHostKey.parseAny(vectors.getProperty("key of host 1")).address()).isEqualTo(invitation.hosts().getFirst());
+        Address third =
+                OldHostKey.parseAny(vectors.getProperty("key of host 3")).address();
+        assertThat(OldHostKey.parseAny(vectors.getProperty("key of host 1")).address())
+                .isEqualTo(invitation.hosts().getFirst());
         var versions = new ArrayList<Byte>();
         for (String name : List.of("roster", "roster 2", "roster 5")) {
             byte[] bytes = HexFormat.of().parseHex(vectors.getProperty(name));
@@ -283,16 +307,20 @@ class MigrationTest {
         SourceKeys source = source(newsroom);
         assertThat(newsroom.sync(ada)).isEmpty();
         assertThat(FakeNewsroom.texts(ada)).containsExactly("fetched", "reply", "unfetched");
-        assertThat(ledger(ada, source)).isEqualTo(InMemory.random("ledger", ledgerBytes).bytes());
+        assertThat(ledger(ada, source))
+                .isEqualTo(InMemory.random("ledger", ledgerBytes).bytes());
     }
 
     private static List<String> texts(JournalistStore desk, SourceKeys source) throws IOException {
-        return desk.inbox().letters(source.thread().id()).stream().map(stored -> stored.letter().text()).toList();
+        return desk.inbox().letters(source.thread().id()).stream()
+                .map(stored -> stored.letter().text())
+                .toList();
     }
 
     private static byte[] ledger(JournalistStore desk, SourceKeys source) throws IOException {
-        var bytes = new java.io.ByteArrayOutputStream();
-        desk.attachments().copy(desk.inbox().letters(source.thread().id()).get(2).letter(), 0, bytes);
+        var bytes = new ByteArrayOutputStream();
+        desk.attachments()
+                .copy(desk.inbox().letters(source.thread().id()).get(2).letter(), 0, bytes);
         return bytes.toByteArray();
     }
 
@@ -305,22 +333,39 @@ class MigrationTest {
             old.importMail(new Importer(shelf));
             for (Listed line : shelf.read(disk -> disk.list(Selection.EVERYTHING, 0, 1000))) {
                 policy.verifyCopy(shelf.read(disk -> disk.get(line.id())).orElseThrow());
-                contents.add(Encoding.hex(line.id()) + " " + line.version() + ", " + shelf.read(disk -> disk.holding(line.id())).chunks() + " chunks");
+                contents.add(Encoding.hex(line.id()) + " " + line.version() + ", "
+                        + shelf.read(disk -> disk.holding(line.id())).chunks() + " chunks");
             }
         }
         contents.add(HexFormat.of().formatHex(old.answer(false)));
-        assertThat(Disks.files(folder)).noneMatch(file -> file.toString().contains("host.db") || file.startsWith(folder.resolve("files")));
+        assertThat(Disks.files(folder))
+                .noneMatch(file -> file.toString().contains("host.db") || file.startsWith(folder.resolve("files")));
         return contents;
     }
 
     private static void outnumberWithVersion2(Path folder, int number) throws Exception {
         OldRoster last = OldRoster.read(new WireReader(Files.readAllBytes(folder.resolve("roster"))));
-        var terms = new WireWriter().u32(number).u32(last.terms().expires()).u8(last.terms().retentionDays()).u8(0).u32(0);
+        var terms = new WireWriter()
+                .u32(number)
+                .u32(last.terms().expires())
+                .u8(last.terms().retentionDays())
+                .u8(0)
+                .u32(0);
         Encoding.writeText(terms, last.terms().name());
         Encoding.writeIds(terms, last.hosts());
-        Encoding.writeList(terms, last.terms().journalists(), (each, out) -> Encoding.writeText(out.bytes(each.id().reveal()), each.name()));
+        Encoding.writeList(
+                terms,
+                last.terms().journalists(),
+                (each, out) -> Encoding.writeText(out.bytes(each.id().reveal()), each.name()));
         var root = new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve("root.key"))));
         byte[] signature = Suite.sign(root, "roster", last.newsroom().reveal(), terms.toBytes());
-        Files.write(folder.resolve("roster"), new WireWriter().u8(2).bytes(last.newsroom().reveal()).blob(terms.toBytes()).bytes(signature).toBytes());
+        Files.write(
+                folder.resolve("roster"),
+                new WireWriter()
+                        .u8(2)
+                        .bytes(last.newsroom().reveal())
+                        .blob(terms.toBytes())
+                        .bytes(signature)
+                        .toBytes());
     }
 }

@@ -1,39 +1,40 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.admin.Administration;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.testing.Disks;
-import java.io.IOException;
-import org.hollowmere.newsroom.journalist.JournalistStore;
-import java.util.List;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.hollowmere.store.Polling;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.store.record.Refusal;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
-import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.newsroom.journalist.StoredLetter;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.hollowmere.store.group.View;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Administration.Leaving;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.journalist.StoredLetter;
+import org.hollowmere.newsroom.journalist.ThreadSummary;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Founding a newsroom, publishing its roster and replacing its hosts lose no mail, and say what is so. */
@@ -45,7 +46,8 @@ class PublicationTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
-    void theFirstPublishOpensANewNewsroomEvenBeforeItsThirdHostHasStarted(int started, @TempDir Path root) throws Exception {
+    void theFirstPublishOpensANewNewsroomEvenBeforeItsThirdHostHasStarted(int started, @TempDir Path root)
+            throws Exception {
         try (FakeNewsroom newsroom = notStarted(root)) {
             for (int host = 1; host <= started; host++) newsroom.start(host);
             Publication.Result result = newsroom.publish();
@@ -76,7 +78,9 @@ class PublicationTest {
             newsroom.confirm(newsroom.newSource(), "tip");
             for (int host = 1; host <= 2; host++) newsroom.stop(host);
             for (int host = 1; host <= 2; host++) newsroom.loseDisk(host);
-            assertThatThrownBy(newsroom::publish).isInstanceOfSatisfying(Problem.class, e -> assertThat(e.hint()).contains("--accept-loss"));
+            assertThatThrownBy(newsroom::publish)
+                    .isInstanceOfSatisfying(
+                            Problem.class, e -> assertThat(e.hint()).contains("--accept-loss"));
             assertThat(newsroom.host(1).warnings().toString()).contains("has not caught up");
 
             newsroom.acceptLoss();
@@ -90,7 +94,9 @@ class PublicationTest {
             newsroom.admin.renew(90, 30);
             newsroom.network.daysAhead = 35;
             for (int host = 1; host <= 3; host++) newsroom.start(host);
-            assertThatThrownBy(newsroom::publish).isInstanceOfSatisfying(Problem.class, e -> assertThat(e.hint()).contains("--accept-loss"));
+            assertThatThrownBy(newsroom::publish)
+                    .isInstanceOfSatisfying(
+                            Problem.class, e -> assertThat(e.hint()).contains("--accept-loss"));
         }
     }
 
@@ -114,7 +120,8 @@ class PublicationTest {
             stopChunks(newsroom);
             newsroom.awaitState(newsroom.replace(1, Leaving.RETIRED), Standing.State.SERVING);
             assertThat(newsroom.publish().notes()).contains("Host 4 is still catching up.");
-            assertThatThrownBy(() -> newsroom.admin.replaceHost("2", Leaving.RETIRED)).hasMessageContaining("not known to have caught up");
+            assertThatThrownBy(() -> newsroom.admin.replaceHost("2", Leaving.RETIRED))
+                    .hasMessageContaining("not known to have caught up");
             assertThat(newsroom.host(1).warnings().toString()).doesNotContain(DRAINED);
 
             newsroom.network.tap = (_, _, _) -> {};
@@ -212,7 +219,8 @@ class PublicationTest {
     void aHostileHostCannotHastenARemoval(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             var heard = new CopyOnWriteArrayList<Address>();
-            newsroom.network.tap = (_, _, request) -> heard.addAll(newsroom.viewIn(request).hosts());
+            newsroom.network.tap =
+                    (_, _, request) -> heard.addAll(newsroom.viewIn(request).hosts());
             newsroom.admin.replaceHost("2", Leaving.RETIRED);
             Publication.Result result = newsroom.publish();
 
@@ -307,15 +315,18 @@ class PublicationTest {
     void aRemovedHostForwardsDeletionsAndBringsBackNothingThatWasDeletedSince(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            for (String text : List.of("deleted here", "deleted there", "kept")) newsroom.confirm(newsroom.newSource(), text);
+            for (String text : List.of("deleted here", "deleted there", "kept"))
+                newsroom.confirm(newsroom.newSource(), text);
             newsroom.awaitCaughtUp();
             fetch(newsroom, ada);
             newsroom.cutOff(3);
             newsroom.awaitState(newsroom.replace(3, Leaving.RETIRED), Standing.State.SERVING);
             for (ThreadSummary thread : ada.inbox().threads()) {
                 StoredLetter tip = ada.inbox().letters(thread.id()).getFirst();
-                if (tip.letter().text().equals("deleted here")) newsroom.putAt(3, proof -> new NewsroomRecord.Deletion(proof, tip.tombstone()));
-                if (tip.letter().text().equals("deleted there")) newsroom.putAt(1, proof -> new NewsroomRecord.Deletion(proof, tip.tombstone()));
+                if (tip.letter().text().equals("deleted here"))
+                    newsroom.putAt(3, proof -> new NewsroomRecord.Deletion(proof, tip.tombstone()));
+                if (tip.letter().text().equals("deleted there"))
+                    newsroom.putAt(1, proof -> new NewsroomRecord.Deletion(proof, tip.tombstone()));
             }
 
             newsroom.network.tap = (_, _, _) -> {};
@@ -329,7 +340,10 @@ class PublicationTest {
     @Test
     void aSeizedHostThatLetsNobodyCatchUpCanBeForcedOut(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
-            newsroom.tamper(2, (request, honest) -> request instanceof Request.Hello ? honest : Response.Declined.as(Refusal.Reason.FAILING));
+            newsroom.tamper(
+                    2,
+                    (request, honest) ->
+                            request instanceof Request.Hello ? honest : Response.Declined.as(Refusal.Reason.FAILING));
             newsroom.admin.replaceHost("2", Leaving.SEIZED);
             assertThat(newsroom.publish().holders()).hasSize(2);
             Address seized = newsroom.key(2).address();
@@ -346,7 +360,8 @@ class PublicationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void soCanOneThatSpoilsEveryAnswerWhileTheOtherHasOnlyItsKey(boolean unreadable, @TempDir Path root) throws Exception {
+    void soCanOneThatSpoilsEveryAnswerWhileTheOtherHasOnlyItsKey(boolean unreadable, @TempDir Path root)
+            throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             if (unreadable) newsroom.network.services.put(newsroom.key(1).address(), (_, _) -> new byte[1]);
             else newsroom.tamper(1, (_, _) -> Response.Declined.as(Refusal.Reason.NOT_ALLOWED));
@@ -354,8 +369,10 @@ class PublicationTest {
             newsroom.replace(1, Leaving.SEIZED);
 
             assertThatThrownBy(newsroom::publish).isInstanceOf(Problem.class);
-            assertThat(newsroom.publish(new Publication.Options(true, Optional.empty())).holders())
-                    .containsExactlyInAnyOrder(newsroom.key(2).address(), newsroom.key(3).address());
+            assertThat(newsroom.publish(new Publication.Options(true, Optional.empty()))
+                            .holders())
+                    .containsExactlyInAnyOrder(
+                            newsroom.key(2).address(), newsroom.key(3).address());
         }
     }
 
@@ -394,10 +411,14 @@ class PublicationTest {
     void aFailureAfterTheRosterWasSentSaysSo(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             for (int host = 1; host <= 2; host++) {
-                newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? Response.Declined.as(Refusal.Reason.FAILING) : honest);
+                newsroom.tamper(
+                        host,
+                        (request, honest) ->
+                                request instanceof Request.Put ? Response.Declined.as(Refusal.Reason.FAILING) : honest);
             }
             newsroom.admin.renew(35, 30);
-            assertThatThrownBy(newsroom::publish).hasMessageContaining("Roster 2 was sent to the hosts, and may be in effect");
+            assertThatThrownBy(newsroom::publish)
+                    .hasMessageContaining("Roster 2 was sent to the hosts, and may be in effect");
         }
     }
 
@@ -407,7 +428,7 @@ class PublicationTest {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.admin.replaceHost("2", Leaving.RETIRED);
             ada.follow(newsroom.admin.invite(List.of()));
-            var _ = org.assertj.core.api.Assertions.catchThrowable(() -> newsroom.sync(ada));
+            var _ = catchThrowable(() -> newsroom.sync(ada));
             assertThat(newsroom.host(1).store().standing().view().hosts()).isEqualTo(newsroom.invitation.hosts());
         }
     }
@@ -426,7 +447,8 @@ class PublicationTest {
     void aHostIsNotUsedBeforeTheTimeAtWhichItIsSaidToBeAdded(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.start(Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()) + 3650).replaceHost("1", Leaving.RETIRED));
+            newsroom.start(Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()) + 3650)
+                    .replaceHost("1", Leaving.RETIRED));
             newsroom.awaitCaughtUp();
             assertThatThrownBy(newsroom::publish).hasMessageContaining("was ahead");
 
@@ -467,7 +489,8 @@ class PublicationTest {
 
     private static FakeNewsroom notStarted(Path root) throws Problem {
         int today = Days.of(System.currentTimeMillis());
-        return FakeNewsroom.notStarted(root, Administration.create(root.resolve("admin"), "The Courier", 3, 30, today), today);
+        return FakeNewsroom.notStarted(
+                root, Administration.create(root.resolve("admin"), "The Courier", 3, 30, today), today);
     }
 
     /** They are down before they hear of hosts 3 and 4. */
@@ -484,7 +507,8 @@ class PublicationTest {
     private static void startOldHostsUntold(FakeNewsroom newsroom) throws Exception {
         List<Address> successors = newsroom.admin.file().seats().hosts();
         newsroom.network.tap = (from, to, _) -> {
-            if (successors.contains(from) && !successors.contains(to)) throw new IOException("their call is yet to come");
+            if (successors.contains(from) && !successors.contains(to))
+                throw new IOException("their call is yet to come");
         };
         for (int old = 1; old <= 2; old++) newsroom.start(old);
         for (int old = 1; old <= 2; old++) newsroom.awaitState(old, Standing.State.SERVING);
@@ -497,7 +521,9 @@ class PublicationTest {
     }
 
     private static void awaitWarning(FakeNewsroom newsroom, int host, String part) throws Exception {
-        Polling.await("host " + host + " to say " + part, () -> newsroom.host(host).warnings().toString().contains(part));
+        Polling.await(
+                "host " + host + " to say " + part,
+                () -> newsroom.host(host).warnings().toString().contains(part));
     }
 
     private static List<String> fetch(FakeNewsroom newsroom, JournalistStore desk) throws Exception {

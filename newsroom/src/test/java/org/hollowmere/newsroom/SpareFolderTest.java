@@ -1,36 +1,35 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.admin.Administration;
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.testing.Disks;
-import java.nio.file.Files;
-import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.JournalistId;
-import org.hollowmere.newsroom.journalist.JournalistStore;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.store.group.Seating;
-import java.security.SecureRandom;
-import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.newsroom.format.SourceKeys;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Administration.Leaving;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy of the administrator's folder that is out of date, or that is only the root key, undoes nothing. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -70,9 +69,12 @@ class SpareFolderTest {
 
             Publication.Result result = publish(newsroom, spare);
             assertThat(result.holders()).hasSize(3);
-            assertThat(result.notes()).containsExactly("Ben is not in the roster, because of another copy of the folder.");
+            assertThat(result.notes())
+                    .containsExactly("Ben is not in the roster, because of another copy of the folder.");
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
-            assertThat(reopen(newsroom, root).file().seatings()).map(Seating::number).containsExactly(1, 2, 3);
+            assertThat(reopen(newsroom, root).file().seatings())
+                    .map(Seating::number)
+                    .containsExactly(1, 2, 3);
         }
     }
 
@@ -84,7 +86,9 @@ class SpareFolderTest {
             newsroom.admin.removeJournalist("Ben");
             newsroom.publish();
             spare.renew(35, 30);
-            Files.copy(spare.folder().hostKey(spare.addHost()), newsroom.admin.folder().hostKey(3));
+            Files.copy(
+                    spare.folder().hostKey(spare.addHost()),
+                    newsroom.admin.folder().hostKey(3));
             newsroom.start(3);
             newsroom.awaitCaughtUp();
 
@@ -95,7 +99,8 @@ class SpareFolderTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aSpareFolderThatRemovesOneJournalistDoesNotBringBackAnother(boolean emptyDisk, @TempDir Path root) throws Exception {
+    void aSpareFolderThatRemovesOneJournalistDoesNotBringBackAnother(boolean emptyDisk, @TempDir Path root)
+            throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
             Administration spare = spare(newsroom, root);
@@ -127,7 +132,10 @@ class SpareFolderTest {
             newsroom.hire("Ada");
             for (int renewals = 0; renewals < 3; renewals++) spare.renew(35, 30);
 
-            assertThat(publish(newsroom, spare).notes()).singleElement().asString().contains("has added Ada");
+            assertThat(publish(newsroom, spare).notes())
+                    .singleElement()
+                    .asString()
+                    .contains("has added Ada");
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
         }
     }
@@ -160,7 +168,9 @@ class SpareFolderTest {
             for (int renewals = 0; renewals < 132; renewals++) newsroom.admin.renew(35, 30);
             newsroom.publish();
 
-            assertThat(publish(newsroom, spare).file().seatings()).map(Seating::number).containsExactly(1, 2, 3);
+            assertThat(publish(newsroom, spare).file().seatings())
+                    .map(Seating::number)
+                    .containsExactly(1, 2, 3);
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
         }
     }
@@ -177,8 +187,12 @@ class SpareFolderTest {
             spare.renew(40, 30);
 
             var options = new Publication.Options(false, Optional.of(newsroom.admin.invite(List.of())));
-            assertThat(Publication.publish(spare.folder().roster(), newsroom.network.join(), options).holders()).hasSize(2);
-            assertThat(publish(newsroom, spare).file().seatings()).map(Seating::number).containsExactly(3, 4);
+            assertThat(Publication.publish(spare.folder().roster(), newsroom.network.join(), options)
+                            .holders())
+                    .hasSize(2);
+            assertThat(publish(newsroom, spare).file().seatings())
+                    .map(Seating::number)
+                    .containsExactly(3, 4);
         }
     }
 
@@ -216,7 +230,8 @@ class SpareFolderTest {
             spare.renew(35, 30);
             publish(newsroom, spare);
 
-            assertThat(newsroom.publishedRoster().all(RosterEntry.Renewal.class)).allMatch(each -> each.retentionDays() == 30);
+            assertThat(newsroom.publishedRoster().all(RosterEntry.Renewal.class))
+                    .allMatch(each -> each.retentionDays() == 30);
         }
     }
 
@@ -261,7 +276,8 @@ class SpareFolderTest {
     }
 
     /** The spare knows of no renewal. A reply is written on day 60, and looked for on the last day of its 30. */
-    private static List<String> repliesAfterAShorterRetentionIsForced(Path root, int signedDaysBefore, boolean shortenedAtOnce) throws Exception {
+    private static List<String> repliesAfterAShorterRetentionIsForced(
+            Path root, int signedDaysBefore, boolean shortenedAtOnce) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             Administration spare = spare(newsroom, root);
@@ -288,7 +304,8 @@ class SpareFolderTest {
     }
 
     /** Insists on the spare's retention, by following the advice of {@code publish}. */
-    private static void force(FakeNewsroom newsroom, Path root, Administration spare, int retentionDays) throws Exception {
+    private static void force(FakeNewsroom newsroom, Path root, Administration spare, int retentionDays)
+            throws Exception {
         for (int renewals = 0; renewals < 2; renewals++) spare.renew(90, retentionDays);
         if (catchThrowable(() -> publish(newsroom, spare)) != null) {
             reopen(newsroom, root).renew(90, retentionDays);

@@ -1,19 +1,19 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.host.NewsroomStatus;
-import java.util.Optional;
-import java.util.OptionalInt;
-import java.nio.file.Path;
-import org.hollowmere.store.Polling;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.newsroom.format.SourceKeys;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.host.NewsroomStatus;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.Polling;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -88,10 +88,17 @@ class UnfetchedMailTest {
     }
 
     private static void awaitItems(FakeNewsroom newsroom, int host, int count) throws Exception {
-        Polling.await("host " + host + " to have " + count, () -> newsroom.itemsAt(host).size() == count);
+        Polling.await(
+                "host " + host + " to have " + count,
+                () -> newsroom.itemsAt(host).size() == count);
     }
 
     private static void awaitWaiting(FakeNewsroom newsroom, OptionalInt days) throws Exception {
-        Polling.await("the status", () -> newsroom.host(1).status().map(NewsroomStatus::daysToFirstUnseenExpiry).equals(Optional.of(days)));
+        Polling.await(
+                "the status",
+                () -> newsroom.host(1)
+                        .status()
+                        .map(NewsroomStatus::daysToFirstUnseenExpiry)
+                        .equals(Optional.of(days)));
     }
 }

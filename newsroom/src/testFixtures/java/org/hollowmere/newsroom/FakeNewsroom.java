@@ -1,40 +1,27 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.testing.Disks;
-import org.hollowmere.store.client.GroupClient;
-import org.hollowmere.store.record.Holding;
-import org.hollowmere.store.disk.Importer;
-import org.hollowmere.newsroom.rpc.Invitations;
-import org.hollowmere.store.record.Listed;
-import org.hollowmere.newsroom.host.NewsroomPolicy;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.upgrade.OldHostKey;
-import java.util.Optional;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
-import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.store.record.Selection;
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.store.host.StoreHost;
-import org.hollowmere.store.group.View;
-
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
@@ -44,21 +31,44 @@ import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.NewsroomHost;
+import org.hollowmere.newsroom.host.NewsroomPolicy;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.upgrade.OldHostKey;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.host.StoreHost;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.testing.Disks;
 
 /** A newsroom with real hosts and desks, on real disks and a {@link FakeTransports}. Hosts are numbered from 1. */
 final class FakeNewsroom implements AutoCloseable {
@@ -103,7 +113,8 @@ final class FakeNewsroom implements AutoCloseable {
         records = new Records(invitation.newsroom());
         // Quicker than a founding over the network.
         for (int number = 1; number <= hosts; number++) {
-            var key = new SeatKey(NewsroomRecord.PURPOSE, key(number).seed(), admin.file().seats());
+            var key = new SeatKey(
+                    NewsroomRecord.PURPOSE, key(number).seed(), admin.file().seats());
             try (var disk = new Importer(disk(number), key, new NewsroomPolicy(key, quota, () -> {}))) {
                 disk.found();
             }
@@ -129,7 +140,8 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     static FakeNewsroom notStarted(Path root, Administration admin, int day) throws Problem {
-        return new FakeNewsroom(root, Invitations.fromLinkOrFile(admin.folder().invitation().toString()), admin, day);
+        return new FakeNewsroom(
+                root, Invitations.fromLinkOrFile(admin.folder().invitation().toString()), admin, day);
     }
 
     Path disk(int host) {
@@ -200,11 +212,15 @@ final class FakeNewsroom implements AutoCloseable {
 
     /** Puts something between a host and all who call it. It has the host's key. */
     void tamper(int number, BiFunction<Request, Response, Response> change) throws IOException, Malformed {
-        tamperWithEnvelopes(number, (request, honest) -> new Response.Envelope(honest.standing(), change.apply(request, honest.response())));
+        tamperWithEnvelopes(
+                number,
+                (request, honest) ->
+                        new Response.Envelope(honest.standing(), change.apply(request, honest.response())));
     }
 
     /** The same, for what the host says of itself too. */
-    void tamperWithEnvelopes(int number, BiFunction<Request, Response.Envelope, Response.Envelope> change) throws IOException, Malformed {
+    void tamperWithEnvelopes(int number, BiFunction<Request, Response.Envelope, Response.Envelope> change)
+            throws IOException, Malformed {
         NewsroomHost host = host(number);
         SeatKey key = key(number);
         network.services.put(key.address(), (caller, request) -> {
@@ -219,25 +235,84 @@ final class FakeNewsroom implements AutoCloseable {
 
     Request parse(byte[] request) {
         try {
-            return Request.Envelope.parse(request, View.empty(invitation.newsroom().group())).request();
+            return Request.Envelope.parse(
+                            request, View.empty(invitation.newsroom().group()))
+                    .request();
         } catch (Malformed e) {
             throw new AssertionError(e);
         }
     }
 
+    View viewIn(byte[] request) {
+        try {
+            return Request.Envelope.parse(
+                            request, View.empty(invitation.newsroom().group()))
+                    .view();
+        } catch (Malformed e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Gives one host alone a record, with the first proof of work that has the base effort. */
+    void putAt(int number, LongFunction<NewsroomRecord> withProof) {
+        NewsroomRecord record = LongStream.iterate(0, proof -> proof + 1)
+                .mapToObj(withProof)
+                .filter(it -> records.paid(it) > 0)
+                .findFirst()
+                .orElseThrow();
+        var put = new Request.Put(new byte[0], List.of(record.toBytes()));
+        var _ = host(number)
+                .answer(
+                        network.join().address(),
+                        new Request.Envelope(View.empty(invitation.newsroom().group()), put).toBytes());
+    }
+
+    /** What the hosts at the invitation's addresses, or their successors, show to a stranger. One host's answer will do. */
+    Roster publishedRoster() throws IOException {
+        var found = new ArrayList<NewsroomRecord>();
+        try (GroupClient client = client()) {
+            var patience = new Patience(Assurance.ALL, Assurance.ONE_HOST, Duration.ofMinutes(1));
+            client.readToEnd(
+                    Records.directory(0, 0),
+                    new byte[0],
+                    Cursor.START,
+                    _ -> true,
+                    patience,
+                    page -> page.found().forEach(it -> found.add(records.open(it.entry()))));
+        }
+        return NewsroomRecord.directoryOf(invitation.newsroom(), found)
+                .orElseThrow()
+                .roster();
+    }
+
+    List<String> publishedJournalists() throws IOException {
+        return publishedRoster().terms().journalists().stream()
+                .map(Journalist::name)
+                .toList();
+    }
+
     /** Until the running hosts that have seats hold the same, chunks included. If every seat's host runs, they must serve too. */
     void awaitCaughtUp() throws Exception {
         Polling.await("the hosts to agree", () -> {
-            List<StoreHost> hosts = running.values().stream().map(NewsroomHost::store).toList();
-            View view = hosts.stream().map(host -> host.standing().view()).reduce(View::merge).orElseThrow();
-            List<StoreHost> seated = hosts.stream().filter(host -> view.runOf(host.address()).isPresent()).toList();
+            List<StoreHost> hosts =
+                    running.values().stream().map(NewsroomHost::store).toList();
+            View view = hosts.stream()
+                    .map(host -> host.standing().view())
+                    .reduce(View::merge)
+                    .orElseThrow();
+            List<StoreHost> seated = hosts.stream()
+                    .filter(host -> view.runOf(host.address()).isPresent())
+                    .toList();
             var disks = new HashSet<Set<List<Object>>>();
             for (StoreHost host : seated) {
                 Standing standing = host.standing();
-                if (standing.state() == Standing.State.STARTING || !standing.view().equals(view)) return false;
+                if (standing.state() == Standing.State.STARTING
+                        || !standing.view().equals(view)) return false;
                 if (seated.size() == view.runs().size() && standing.state() != Standing.State.SERVING) return false;
                 try {
-                    disks.add(Set.copyOf(holdingsOf(host, Selection.EVERYTHING).stream().map(it -> List.<Object>of(it.id(), it.version(), it.chunks())).toList()));
+                    disks.add(Set.copyOf(holdingsOf(host, Selection.EVERYTHING).stream()
+                            .map(it -> List.<Object>of(it.id(), it.version(), it.chunks()))
+                            .toList()));
                 } catch (IOException _) {
                     return false; // It has found damage.
                 }
@@ -252,7 +327,12 @@ final class FakeNewsroom implements AutoCloseable {
 
     /** Its letters, files and notes, in the order in which it stored them. */
     List<Holding> itemsAt(int number) throws IOException {
-        return recordsAt(number, NewsroomRecord.Kind.LETTER, NewsroomRecord.Kind.PROVISIONAL_LETTER, NewsroomRecord.Kind.FILES, NewsroomRecord.Kind.NOTE);
+        return recordsAt(
+                number,
+                NewsroomRecord.Kind.LETTER,
+                NewsroomRecord.Kind.PROVISIONAL_LETTER,
+                NewsroomRecord.Kind.FILES,
+                NewsroomRecord.Kind.NOTE);
     }
 
     List<Holding> recordsAt(int number, NewsroomRecord.Kind... kinds) throws IOException {
@@ -261,7 +341,8 @@ final class FakeNewsroom implements AutoCloseable {
 
     /** A caller that knows only the invitation, and speaks the store's own protocol. */
     GroupClient client() {
-        return new GroupClient(network.join(), records, View.empty(invitation.newsroom().group()), invitation.hosts());
+        return new GroupClient(
+                network.join(), records, View.empty(invitation.newsroom().group()), invitation.hosts());
     }
 
     HostGroup dial() {
@@ -334,12 +415,34 @@ final class FakeNewsroom implements AutoCloseable {
                 .copies();
     }
 
+    /** Sends a tip that two serving hosts must confirm. */
+    void confirm(SourceKeys source, String text, Attachment... files) throws Problem {
+        assertThat(visit(source)
+                        .send(text, List.of(files), Upload.ProgressListener.NONE)
+                        .isConfirmed())
+                .as("confirmed")
+                .isTrue();
+    }
+
+    /** A source who is told of a failure has been promised nothing. */
+    static boolean isConfirmed(Callable<SourceSession.Sent> sending) throws Exception {
+        try {
+            return sending.call().isConfirmed();
+        } catch (Problem _) {
+            return false;
+        }
+    }
+
+    static boolean warnsOfLoss(String warning) {
+        return warning.equals(Text.of("warning_may_have_lost"));
+    }
+
     /** A second tip that links to the same item of files, which a source's program tries never to send. */
     int sendWithFilesOf(Letter first, SourceKeys source, String text) throws Problem {
         HostGroup hosts = dial();
         var second = new Letter(source.thread(), null, 1, 0, first.day(), text, first.attachments(), first.files());
         Item item = SealedLetter.tip(second, source, hosts.directory(1), false, new SecureRandom());
-        return Upload.store(hosts, item, Upload.ProgressListener.NONE);
+        return HostGroup.copies(Upload.store(hosts, item, Upload.ProgressListener.NONE));
     }
 
     List<String> replies(SourceKeys source) throws Problem {

@@ -6,7 +6,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hollowmere.store.platform.Disk;
 import org.hollowmere.store.platform.Platform;
@@ -35,11 +37,30 @@ public final class FaultyDisk {
     public static <T> T failingIf(
             String name, Predicate<Object[]> fails, Exception failure, ScopedValue.CallableOp<T, Exception> action)
             throws Exception {
+        return withDisk(
+                real -> (_, method, arguments) -> {
+                    if (method.getName().equals(name) && fails.test(arguments)) throw failure;
+                    return invoke(method, real, arguments);
+                },
+                action);
+    }
+
+    /** Calls the observer before and after each use of the disk, such as to copy what a kill would leave there. */
+    public static <T> T watching(Callable<?> observer, ScopedValue.CallableOp<T, Exception> action) throws Exception {
+        return withDisk(
+                real -> (_, method, arguments) -> {
+                    var _ = observer.call();
+                    Object result = invoke(method, real, arguments);
+                    var _ = observer.call();
+                    return result;
+                },
+                action);
+    }
+
+    private static <T> T withDisk(
+            Function<Disk, InvocationHandler> handler, ScopedValue.CallableOp<T, Exception> action) throws Exception {
         Platform real = Platform.current();
-        Disk disk = proxy(Disk.class, (_, method, arguments) -> {
-            if (method.getName().equals(name) && fails.test(arguments)) throw failure;
-            return invoke(method, real.disk(), arguments);
-        });
+        Disk disk = proxy(Disk.class, handler.apply(real.disk()));
         Platform faulty = proxy(
                 Platform.class,
                 (_, method, arguments) -> method.getName().equals("disk") ? disk : invoke(method, real, arguments));

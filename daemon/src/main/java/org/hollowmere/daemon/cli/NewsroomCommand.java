@@ -1,20 +1,18 @@
 package org.hollowmere.daemon.cli;
 
-import java.nio.file.Files;
-import org.hollowmere.newsroom.admin.Folder;
-import java.util.Optional;
-import org.hollowmere.newsroom.admin.RosterFile;
-
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
-import org.hollowmere.core.crypto.Address;
+import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Folder;
 import org.hollowmere.newsroom.admin.JournalistNames;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterFile;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
@@ -22,8 +20,8 @@ import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
-import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -115,31 +113,45 @@ final class NewsroomCommand {
         change(admin -> keyMade(admin, admin.addHost()));
     }
 
-    @Command(name = "replace-host", description = "Make a key for a new host, which takes this one's place when it starts.")
+    @Command(
+            name = "replace-host",
+            description = "Make a key for a new host, which takes this one's place when it starts.")
     void replaceHost(
             @Parameters(paramLabel = "NUMBER") String host,
-            // Unseats the host at once, and keeps its successors from copying what it offers. The gain was not measured.
-            // Off because a host that answers may have the last copy of some mail. Turn it on for a host in other hands.
+            // Unseats the host at once, and keeps its successors from copying what it offers. The gain was not
+            // measured.
+            // Off because a host that answers may have the last copy of some mail. Turn it on for a host in other
+            // hands.
             // See journal/decisions/newsroom-on-the-store.md.
-            @Option(names = "--seized", description = "It is in other hands, so nothing more is copied from it.") boolean seized,
+            @Option(names = "--seized", description = "It is in other hands, so nothing more is copied from it.")
+                    boolean seized,
             // Lets a second dead host be replaced. The gain was not measured. Off because two empty hosts close the
             // newsroom until a loss is accepted. Turn it on when the first replacement can never catch up.
             // See journal/decisions/newsroom-on-the-store.md.
-            @Option(names = "--lost", description = "It is gone for good, so do not wait for an earlier replacement to catch up.") boolean lost)
+            @Option(
+                            names = "--lost",
+                            description = "It is gone for good, so do not wait for an earlier replacement to catch up.")
+                    boolean lost)
             throws Problem {
-        Administration.Leaving how = seized ? Administration.Leaving.SEIZED : lost ? Administration.Leaving.LOST : Administration.Leaving.RETIRED;
+        Administration.Leaving how = seized
+                ? Administration.Leaving.SEIZED
+                : lost ? Administration.Leaving.LOST : Administration.Leaving.RETIRED;
         change(admin -> {
             keyMade(admin, admin.replaceHost(host, how));
-            System.out.println(seized
-                    ? "Publish now, so that the other hosts stop using host " + host + "."
-                    : "If host " + host + " still runs, leave it running until its `status` says that it can be switched off.");
-            System.out.println("Invitations work while one of their hosts remains. `newsroom invite` makes a new one, and `newsroom page` its page.");
+            System.out.println(
+                    seized
+                            ? "Publish now, so that the other hosts stop using host " + host + "."
+                            : "If host " + host
+                                    + " still runs, leave it running until its `status` says that it can be switched off.");
+            System.out.println(
+                    "Invitations work while one of their hosts remains. `newsroom invite` makes a new one, and `newsroom page` its page.");
         });
     }
 
     @Command(name = "remove-host", hidden = true)
     void removeHost(@Parameters(paramLabel = "NUMBER") String host) throws Problem {
-        throw new Problem("A host is replaced, and never just removed.", "Run `hollowmere newsroom replace-host " + host + "`.");
+        throw new Problem(
+                "A host is replaced, and never just removed.", "Run `hollowmere newsroom replace-host " + host + "`.");
     }
 
     @Command(name = "renew", description = "Sign the roster again, before it expires.")
@@ -200,25 +212,46 @@ final class NewsroomCommand {
         });
     }
 
-    @Command(name = "publish", description = "Give the roster to the hosts, and add to the file whatever else they have.")
+    @Command(
+            name = "publish",
+            description = "Give the roster to the hosts, and add to the file whatever else they have.")
     void publish(
-            @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).") @Nullable Path file,
+            @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).")
+                    @Nullable
+                    Path file,
             // Reopens a newsroom that has lost two disks. The gain was not measured. Off because a disk that comes back
             // may have the only copy of confirmed mail. Turn it on when those disks are gone for good.
             // See journal/decisions/newsroom-on-the-store.md.
-            @Option(names = "--accept-loss", description = "Reopen hosts that wait for lost disks. Desks and sources are warned that mail may be missing.") boolean acceptLoss,
+            @Option(
+                            names = "--accept-loss",
+                            description =
+                                    "Reopen hosts that wait for lost disks. Desks and sources are warned that mail may be missing.")
+                    boolean acceptLoss,
             // Scripts may still give these. Publishing waits for no host now, so they change nothing.
-            @Option(names = {"--abandon", "--force"}, hidden = true) boolean unused,
-            @Option(names = "--invitation", paramLabel = "INVITATION", description = "The newest link, or a file that holds it, if the hosts were replaced after this folder was copied.") @Nullable String invitation,
+            @Option(
+                            names = {"--abandon", "--force"},
+                            hidden = true)
+                    boolean unused,
+            @Option(
+                            names = "--invitation",
+                            paramLabel = "INVITATION",
+                            description =
+                                    "The newest link, or a file that holds it, if the hosts were replaced after this folder was copied.")
+                    @Nullable
+                    String invitation,
             @Mixin JoinOptions join)
             throws Problem {
         Path own = requireNonNullElse(file, new Folder(folder).roster());
         Invitation known = RosterFile.read(own).invitation(List.of());
-        var options = new Publication.Options(acceptLoss, Optional.ofNullable(invitation == null ? null : Invitations.fromLinkOrFile(invitation)));
+        var options = new Publication.Options(
+                acceptLoss, Optional.ofNullable(invitation == null ? null : Invitations.fromLinkOrFile(invitation)));
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            Publication.Result result = Publication.publish(own, router.reach(known).network(), options);
+            Publication.Result result =
+                    Publication.publish(own, router.reach(known).network(), options);
             Roster.Terms terms = result.file().roster().terms();
-            System.out.printf("%d of %d hosts have roster %d.%n", result.holders().size(), result.file().seatings().size(), terms.number());
+            System.out.printf(
+                    "%d of %d hosts have roster %d.%n",
+                    result.holders().size(), result.file().seatings().size(), terms.number());
             System.out.println("It is out of date from " + LocalDate.ofEpochDay(terms.expires()) + ".");
             result.notes().forEach(System.out::println);
         }
@@ -226,13 +259,16 @@ final class NewsroomCommand {
 
     @Command(name = "fetch", description = "Get the roster from the hosts, for a folder that has only the root key.")
     void fetch(
-            @Parameters(paramLabel = "INVITATION", description = "The newest link, or a file that holds it.") String link,
+            @Parameters(paramLabel = "INVITATION", description = "The newest link, or a file that holds it.")
+                    String link,
             @Mixin JoinOptions join)
             throws Problem {
         Invitation invitation = Invitations.fromLinkOrFile(link);
         Path file = new Folder(folder).roster();
         if (Files.exists(file))
-            throw new Problem(file + " exists already.", "`hollowmere newsroom publish` adds to it whatever else the hosts have.");
+            throw new Problem(
+                    file + " exists already.",
+                    "`hollowmere newsroom publish` adds to it whatever else the hosts have.");
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
             describe(Publication.fetch(file, router.reach(invitation).network(), invitation));
             System.out.println("\nIt is saved as " + file + ", which belongs beside the root key.");
@@ -241,16 +277,24 @@ final class NewsroomCommand {
 
     @Command(name = "migrate", description = "Bring the folder of an earlier version up to date.")
     void migrate(
-            @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The hosts' roster, if `publish` has saved it because it differs.") @Nullable Path published)
+            @Parameters(
+                            paramLabel = "ROSTER",
+                            arity = "0..1",
+                            description = "The hosts' roster, if `publish` has saved it because it differs.")
+                    @Nullable
+                    Path published)
             throws Problem {
         Administration admin = Administration.migrate(folder, Optional.ofNullable(published), today());
         signed(admin);
-        System.out.println("Check that list first: whoever is in it can read new tips. Upgrade and start every host before you publish.");
+        System.out.println(
+                "Check that list first: whoever is in it can read new tips. Upgrade and start every host before you publish.");
         if (admin.file().newcomer() != 0) {
-            System.out.println("A newsroom needs a second host. Start one with --newsroom-host " + admin.folder().hostKey(admin.file().newcomer()) + ".");
+            System.out.println("A newsroom needs a second host. Start one with --newsroom-host "
+                    + admin.folder().hostKey(admin.file().newcomer()) + ".");
         }
         if (!admin.file().seats().formers().isEmpty()) {
-            System.out.println("Only three hosts stay. Leave the others running until their `status` says that they can be switched off.");
+            System.out.println(
+                    "Only three hosts stay. Leave the others running until their `status` says that they can be switched off.");
         }
     }
 
@@ -270,8 +314,10 @@ final class NewsroomCommand {
 
     private void keyMade(Administration admin, int host) {
         describe(admin.file());
-        System.out.println("\nStart the new host with --newsroom-host " + admin.folder().hostKey(host) + ".");
-        System.out.println("This says when it has caught up: hollowmere newsroom publish " + admin.folder().roster());
+        System.out.println(
+                "\nStart the new host with --newsroom-host " + admin.folder().hostKey(host) + ".");
+        System.out.println("This says when it has caught up: hollowmere newsroom publish "
+                + admin.folder().roster());
     }
 
     private void signed(Administration admin) {
@@ -280,7 +326,8 @@ final class NewsroomCommand {
             System.out.println(
                     "\nWith one journalist, losing their computer loses every tip since their last backup. Add a second, or a second desk of theirs.");
         }
-        System.out.println("\nThis takes effect with: hollowmere newsroom publish " + admin.folder().roster());
+        System.out.println("\nThis takes effect with: hollowmere newsroom publish "
+                + admin.folder().roster());
     }
 
     private void describe(RosterFile file) {
@@ -297,7 +344,8 @@ final class NewsroomCommand {
         for (Journalist journalist : terms.journalists())
             System.out.println("  journalist   " + JournalistNames.of(journalist, terms.journalists()));
         if (file.seatings().size() < Seating.SEATS) {
-            System.out.println("\nWith two hosts, nothing is confirmed while either is down. Add a third, with `hollowmere newsroom add-host`.");
+            System.out.println(
+                    "\nWith two hosts, nothing is confirmed while either is down. Add a third, with `hollowmere newsroom add-host`.");
         }
     }
 }

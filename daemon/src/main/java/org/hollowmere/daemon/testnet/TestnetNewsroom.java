@@ -1,29 +1,27 @@
 package org.hollowmere.daemon.testnet;
 
-import org.hollowmere.newsroom.admin.Folder;
-import org.hollowmere.newsroom.upgrade.OldFolder;
-import java.util.Optional;
-import org.hollowmere.newsroom.admin.RosterFile;
-import org.hollowmere.store.group.Seating;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Folder;
 import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.admin.RosterFile;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.upgrade.OldFolder;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.Timeouts;
@@ -75,7 +73,9 @@ public record TestnetNewsroom(Testnet network) {
             List<Seating> hosts = admin.file().seatings();
             for (int i = 0; i < hosts.size(); i++) {
                 Path key = routers.get(routers.size() - hosts.size() + i).hostKey();
-                PrivateFiles.replace(key, Files.readAllBytes(admin.folder().hostKey(hosts.get(i).number())));
+                PrivateFiles.replace(
+                        key,
+                        Files.readAllBytes(admin.folder().hostKey(hosts.get(i).number())));
             }
             Files.copy(admin.folder().invitation(), invitation(), StandardCopyOption.REPLACE_EXISTING);
         } catch (IOException e) {
@@ -95,7 +95,10 @@ public record TestnetNewsroom(Testnet network) {
             HostGroup hosts = router.reach(desk.profile().invitation());
             List<String> notReady = List.of(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
             long startedAt = System.nanoTime();
-            while (Publication.publish(roster, hosts.network(), Publication.Options.NONE).holders().size() < RosterFile.read(roster).seatings().size()
+            while (Publication.publish(roster, hosts.network(), Publication.Options.NONE)
+                                    .holders()
+                                    .size()
+                            < RosterFile.read(roster).seatings().size()
                     || !Collections.disjoint(new HostSync(desk, hosts).sync(), notReady)) {
                 if (Futures.hasPassed(Timeouts.DEFAULT.response(), startedAt)) throw Text.problem("no_hosts");
             }

@@ -1,30 +1,34 @@
 package org.hollowmere.newsroom.admin;
 
-import java.util.ArrayList;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import org.hollowmere.newsroom.format.Invitation;
-import org.hollowmere.newsroom.rpc.Invitations;
-import org.hollowmere.newsroom.format.Journalist;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Names;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.upgrade.OldFolder;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.core.crypto.Seed;
-
 import org.hollowmere.newsroom.format.RosterEntry.Dismissal;
 import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.RosterEntry.Hiring;
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
 import org.hollowmere.newsroom.format.RosterEntry.Statement;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.rpc.Invitations;
+import org.hollowmere.newsroom.upgrade.OldFolder;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.group.Warrant;
+import org.hollowmere.store.platform.Platform;
 
 /**
  * The administrator's folder, which needs no network and should be kept away from one. Only its root key cannot be
@@ -64,7 +68,8 @@ public final class Administration {
     }
 
     /** Makes a root key, and keys for two or three hosts. */
-    public static Administration create(Path path, String name, int hosts, int retentionDays, int today) throws Problem {
+    public static Administration create(Path path, String name, int hosts, int retentionDays, int today)
+            throws Problem {
         if (hosts < 2 || hosts > Seating.SEATS) {
             throw new Problem("A newsroom has three hosts, or at least two.", "Change --hosts, or leave it out.");
         }
@@ -72,7 +77,10 @@ public final class Administration {
         Seed root = Seed.generate(Platform.current().random());
         List<SeatKey> keys = SeatKey.found(NewsroomRecord.PURPOSE, root, hosts);
         var renewal = new Renewal(1, today, today + DEFAULT_ROSTER_DAYS, retentionDays, List.of());
-        RosterFile file = firstFile(root, List.of(new Founding(Names.tidy(name), 0), renewal), keys.getFirst().view().seatings());
+        RosterFile file = firstFile(
+                root,
+                List.of(new Founding(Names.tidy(name), 0), renewal),
+                keys.getFirst().view().seatings());
         var administration = new Administration(folder, root, file, today);
         folder.create(root, () -> {
             // The third takes its seat when it starts, as a replacement does, so two can begin without it.
@@ -117,12 +125,15 @@ public final class Administration {
             if (!OldFolder.isUnmigrated(path)) {
                 RosterFile earlier = RosterFile.read(folder.roster());
                 if (published.isEmpty() || earlier.foundsUntil() == 0)
-                    throw new Problem(path + " has been migrated already.", "Nothing was changed. Go on with `hollowmere newsroom publish`.");
+                    throw new Problem(
+                            path + " has been migrated already.",
+                            "Nothing was changed. Go on with `hollowmere newsroom publish`.");
                 earlier.roster().all(Dismissal.class).forEach(statements::add);
             }
             statements.addAll(old.statements(today));
             old.keepRosters();
-            var administration = new Administration(folder, root, firstFile(root, statements, old.seatings(root)), today);
+            var administration =
+                    new Administration(folder, root, firstFile(root, statements, old.seatings(root)), today);
             if (administration.file.seatings().size() == 1) administration.seat(1, false);
             administration.sign(List.of());
         });
@@ -181,12 +192,15 @@ public final class Administration {
         Seating leaving = file.seatings().stream()
                 .filter(host -> file.label(host).equals(Names.tidy(label)))
                 .findFirst()
-                .orElseThrow(() -> new Problem("There is no host " + label + ".", "`hollowmere newsroom show` lists them."));
+                .orElseThrow(
+                        () -> new Problem("There is no host " + label + ".", "`hollowmere newsroom show` lists them."));
         if (how == Leaving.RETIRED && file.newcomer() != 0 && file.newcomer() != leaving.number()) {
             throw new Problem(
-                    "Host " + file.newcomer() + " is not known to have caught up, and two new hosts at once would close the newsroom.",
+                    "Host " + file.newcomer()
+                            + " is not known to have caught up, and two new hosts at once would close the newsroom.",
                     "Nothing was changed. Start it, run `hollowmere newsroom publish` until that says it has caught up, and"
-                            + " bring the file `roster` back here. If host " + label + " is gone for good too, add --lost.");
+                            + " bring the file `roster` back here. If host " + label
+                            + " is gone for good too, add --lost.");
         }
         int number = seat(leaving.seat(), how != Leaving.SEIZED);
         sign(List.of());
@@ -200,14 +214,19 @@ public final class Administration {
                     "That card is of a desk that was removed, and a removal is final.",
                     "Have " + journalist.name() + " make a new desk, with `hollowmere desk init`, and add its card.");
         }
-        if (roster().terms().names(journalist.id()) || !JournalistNames.namesakes(present, journalist.name()).isEmpty()) {
-            throw new Problem(journalist.name() + " is in the roster already.", "To replace their key, remove them first.");
+        if (roster().terms().names(journalist.id())
+                || !JournalistNames.namesakes(present, journalist.name()).isEmpty()) {
+            throw new Problem(
+                    journalist.name() + " is in the roster already.", "To replace their key, remove them first.");
         }
         if (present.size() == Roster.MAX_JOURNALISTS) {
-            throw new Problem("A newsroom has at most " + Roster.MAX_JOURNALISTS + " journalists.", "Remove one first.");
+            throw new Problem(
+                    "A newsroom has at most " + Roster.MAX_JOURNALISTS + " journalists.", "Remove one first.");
         }
         var hired = new Journalist(journalist.id(), Names.tidy(journalist.name()));
-        sign(roster().all(Founding.class).<Statement>map(founding -> new Hiring(founding.origin(), hired)).toList());
+        sign(roster().all(Founding.class)
+                .<Statement>map(founding -> new Hiring(founding.origin(), hired))
+                .toList());
     }
 
     public void removeJournalist(String name) throws Problem {

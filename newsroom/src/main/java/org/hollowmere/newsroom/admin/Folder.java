@@ -1,23 +1,26 @@
 package org.hollowmere.newsroom.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Closeable;
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.node.store.FileFormat;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.hollowmere.node.store.LockFile;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.NewsroomId;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
 import org.hollowmere.newsroom.upgrade.OldHostKey;
-import java.nio.file.Path;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.core.crypto.Seed;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.hollowmere.node.store.FileFormat;
+import org.hollowmere.node.store.LockFile;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.wire.Encoding;
+import org.jspecify.annotations.Nullable;
 
 /** The files of an administrator's folder. */
 public record Folder(Path path) {
@@ -55,7 +58,9 @@ public record Folder(Path path) {
     public String describeKey(Seating host) {
         Path file = hostKey(host.number());
         try {
-            if (OldHostKey.parseAny(Files.readString(file, ISO_8859_1)).address().equals(host.host())) return file.toString();
+            if (OldHostKey.parseAny(Files.readString(file, ISO_8859_1))
+                    .address()
+                    .equals(host.host())) return file.toString();
         } catch (NoSuchFileException _) {
             // Keys need not stay in the folder.
         } catch (IOException | Malformed _) {
@@ -67,7 +72,8 @@ public record Folder(Path path) {
     /** Refuses at once if another command is changing the folder. */
     public void whileLocked(Step step) throws Problem {
         try (Closeable _ = LockFile.tryLock(path.resolve("lock"))
-                .orElseThrow(() -> new Problem("Another command is changing " + path + ".", "Nothing was changed. Try again."))) {
+                .orElseThrow(() ->
+                        new Problem("Another command is changing " + path + ".", "Nothing was changed. Try again."))) {
             step.run();
         } catch (IOException e) {
             throw cannotUse(e);
@@ -125,7 +131,10 @@ public record Folder(Path path) {
     }
 
     Problem cannotUse(IOException cause) {
-        return Problem.cannot("use the newsroom's folder " + path, cause, "Check --dir, or make one with `hollowmere newsroom init`.");
+        return Problem.cannot(
+                "use the newsroom's folder " + path,
+                cause,
+                "Check --dir, or make one with `hollowmere newsroom init`.");
     }
 
     private Problem wrongRootKey(@Nullable String why) {
@@ -134,7 +143,8 @@ public record Folder(Path path) {
 
     /** People keep the root key apart, and a new newsroom must not be made over the hosts' keys. */
     private void checkRootKeyNotMissing() throws IOException, Problem {
-        if (!Files.isDirectory(path) || Files.exists(path.resolve(ROOT_KEY)) || Files.exists(path.resolve(UNFINISHED))) return;
+        if (!Files.isDirectory(path) || Files.exists(path.resolve(ROOT_KEY)) || Files.exists(path.resolve(UNFINISHED)))
+            return;
         try (var files = Files.newDirectoryStream(path, "{roster,host-[0-9]*.*}")) {
             if (!files.iterator().hasNext()) return;
         }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.group.Seating;
-import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Standing;
 
 /** What {@code publish} has learnt of the hosts. */
 record HostReport(RosterFile file, View view, Quorum holders) {
@@ -24,8 +24,10 @@ record HostReport(RosterFile file, View view, Quorum holders) {
         var notes = new ArrayList<String>();
         for (Seating host : seatings()) {
             String name = "Host " + host.number();
-            if (view.runOf(host.host()).filter(run -> run.startedAt() > 0).isEmpty()) notes.add(name + " has not started yet.");
-            else if (!holders.standings().containsKey(host.host())) notes.add(name + " has not taken it. It will copy it from the others when it can.");
+            if (view.runOf(host.host()).filter(run -> run.startedAt() > 0).isEmpty())
+                notes.add(name + " has not started yet.");
+            else if (!holders.standings().containsKey(host.host()))
+                notes.add(name + " has not taken it. It will copy it from the others when it can.");
             else if (!isServing(host) || host.number() == newcomer()) notes.add(name + " is still catching up.");
             else if (host.number() == file.newcomer()) notes.add(name + " has caught up.");
         }

@@ -1,20 +1,20 @@
 package org.hollowmere.newsroom.admin;
 
-import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.platform.Futures;
-import org.hollowmere.store.client.GroupClient;
 import java.io.InterruptedIOException;
 import java.util.Locale;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.client.Patience;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Quorum;
-import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.rpc.Timeouts;
-import org.hollowmere.store.group.View;
 
 /** The first step of publishing: it finds the hosts, unseats a seized one, and opens them if they wait for a person. */
 record Opening(GroupClient group, RosterFile file) {
@@ -26,16 +26,21 @@ record Opening(GroupClient group, RosterFile file) {
         if (isNew && isMigrated) group.learn(file.seats());
         Quorum hosts = group.greet(new Patience(Assurance.TWO_HOSTS, Assurance.ONE_HOST, timeouts.response()));
         if (group.view().runs().isEmpty()) group.learn(file.seats());
-        group.learn(View.of(group.view().group(), file.seatings().stream().filter(this::unseatsSeizedHost).toList()));
+        group.learn(View.of(
+                group.view().group(),
+                file.seatings().stream().filter(this::unseatsSeizedHost).toList()));
 
-        boolean looksNew = hosts.standings().values().stream().allMatch(it -> it.state() == Standing.State.EMPTY || (it.state() == Standing.State.CATCHING_UP && it.founding()));
+        boolean looksNew = hosts.standings().values().stream()
+                .allMatch(it -> it.state() == Standing.State.EMPTY
+                        || (it.state() == Standing.State.CATCHING_UP && it.founding()));
         if (!acceptLoss && !(isNew && looksNew)) return;
         var operator = new Operator(group, file.warrant().orElseThrow(Opening::noWarrant));
         if (isNew && looksNew) awaitThirdHost(timeouts);
         switch (isNew && looksNew ? operator.found(timeouts.response()) : operator.acceptLoss(timeouts.response())) {
-            case HOST_MISSING -> throw new Problem(
-                    "The hosts cannot be opened until all of them answer, so the roster was not published.",
-                    "Start every host. If one is gone for good, run `hollowmere newsroom replace-host`, and start the new one.");
+            case HOST_MISSING ->
+                throw new Problem(
+                        "The hosts cannot be opened until all of them answer, so the roster was not published.",
+                        "Start every host. If one is gone for good, run `hollowmere newsroom replace-host`, and start the new one.");
             case NOT_ALLOWED -> throw noWarrant();
             case LOSS -> {
                 if (acceptLoss) operator.acceptLoss(timeouts.response());
@@ -47,32 +52,47 @@ record Opening(GroupClient group, RosterFile file) {
     /** Why so few hosts have shown or taken the roster. */
     static Problem whyClosed(Quorum quorum) {
         return switch (quorum.whyNot().reason()) {
-            case CATCHING_UP -> new Problem(
-                    "Too few hosts have caught up: they are starting, wait for one that is down, or have lost their disks.",
-                    "`hollowmere status` on each says which. Start every host, with its old disk if you can. If two disks are gone for good, publish with --accept-loss.");
-            case UNREACHABLE, OUSTED -> new Problem(
-                    "Too few hosts have answered.",
-                    "Check that they are running. If they were all replaced after this folder was copied, give the newest link with --invitation.");
-            case OTHER_VERSION -> new Problem("The hosts run another version of Hollowmere.", "Upgrade whichever is older.");
-            default -> new Problem("The hosts have refused it: " + quorum.whyNot().reason().name().toLowerCase(Locale.ROOT).replace('_', ' ') + ".", "`hollowmere status` on each may say more.");
+            case CATCHING_UP ->
+                new Problem(
+                        "Too few hosts have caught up: they are starting, wait for one that is down, or have lost their disks.",
+                        "`hollowmere status` on each says which. Start every host, with its old disk if you can. If two disks are gone for good, publish with --accept-loss.");
+            case UNREACHABLE, OUSTED ->
+                new Problem(
+                        "Too few hosts have answered.",
+                        "Check that they are running. If they were all replaced after this folder was copied, give the newest link with --invitation.");
+            case OTHER_VERSION ->
+                new Problem("The hosts run another version of Hollowmere.", "Upgrade whichever is older.");
+            default ->
+                new Problem(
+                        "The hosts have refused it: "
+                                + quorum.whyNot()
+                                        .reason()
+                                        .name()
+                                        .toLowerCase(Locale.ROOT)
+                                        .replace('_', ' ') + ".",
+                        "`hollowmere status` on each may say more.");
         };
     }
 
     /** Any other seating takes effect when its host starts. */
     private boolean unseatsSeizedHost(Seating seating) {
-        return seating.formers().isEmpty() && group.view().seatings().stream().anyMatch(held -> held.seat() == seating.seat());
+        return seating.formers().isEmpty()
+                && group.view().seatings().stream().anyMatch(held -> held.seat() == seating.seat());
     }
 
     /** Two hosts can begin without it. But one that arrives while they do would make that look like a loss. */
     private void awaitThirdHost(Timeouts timeouts) throws InterruptedIOException {
         long began = Platform.current().nanoTime();
-        while (group.view().runs().size() < file.seatings().size() && !Futures.hasPassed(timeouts.straggler().multipliedBy(2), began)) {
+        while (group.view().runs().size() < file.seatings().size()
+                && !Futures.hasPassed(timeouts.straggler().multipliedBy(2), began)) {
             Futures.sleep(timeouts.retry());
             group.greet(new Patience(Assurance.TWO_HOSTS, Assurance.ONE_HOST, timeouts.straggler()));
         }
     }
 
     private static Problem noWarrant() {
-        return new Problem("This file was signed too long ago to open the hosts.", "Run `hollowmere newsroom renew`, and publish the result.");
+        return new Problem(
+                "This file was signed too long ago to open the hosts.",
+                "Run `hollowmere newsroom renew`, and publish the result.");
     }
 }

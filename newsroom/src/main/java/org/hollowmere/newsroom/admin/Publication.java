@@ -1,45 +1,45 @@
 package org.hollowmere.newsroom.admin;
 
-import org.hollowmere.core.crypto.Address;
-import java.util.ArrayList;
-import org.hollowmere.store.client.Assurance;
-import java.util.Comparator;
-import org.hollowmere.store.client.Cursor;
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.store.record.Entry;
-import java.nio.file.Files;
-import org.hollowmere.store.client.Found;
-import org.hollowmere.store.client.GroupClient;
-import java.io.IOException;
-import org.hollowmere.newsroom.format.Invitation;
-import org.hollowmere.newsroom.format.KeyDirectory;
-import java.util.List;
-import java.time.LocalDate;
-import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.upgrade.OldHosts;
-import java.util.Optional;
-import org.hollowmere.store.client.Page;
-import java.nio.file.Path;
-import org.hollowmere.store.client.Patience;
-import org.hollowmere.node.store.PrivateFiles;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.client.Quorum;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.store.rpc.RpcTransport;
-import java.util.Set;
-import org.hollowmere.store.protocol.Standing;
-import java.util.stream.Stream;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.store.rpc.Timeouts;
-import org.hollowmere.store.platform.Today;
-import org.hollowmere.store.group.View;
-import org.hollowmere.newsroom.format.WeeklyPrekey;
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.RosterEntry.Founding;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.upgrade.OldHosts;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Page;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
 
 /** Brings a {@link RosterFile} and the hosts up to date with each other. It needs no root key. */
 public final class Publication implements AutoCloseable {
@@ -95,7 +95,8 @@ public final class Publication implements AutoCloseable {
             Reading theirs = publication.read();
             if (!theirs.quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)) throw Opening.whyClosed(theirs.quorum);
             Roster roster = Roster.of(invitation.newsroom(), theirs.entries)
-                    .orElseThrow(() -> new Problem("The hosts have no roster.", "Publish the file `roster` from the newsroom's folder."));
+                    .orElseThrow(() -> new Problem(
+                            "The hosts have no roster.", "Publish the file `roster` from the newsroom's folder."));
             file = new RosterFile(roster, publication.group.view().seatings(), Optional.empty(), 0, 0);
         } catch (IOException _) {
             throw Text.problem("no_network");
@@ -129,20 +130,34 @@ public final class Publication implements AutoCloseable {
                 || theirs.quorum.standings().values().stream().anyMatch(host -> host.state() == Standing.State.SERVING);
         if (!isVouchedFor) throw afterGivingDismissals(own, Opening.whyClosed(theirs.quorum));
         Optional<Roster> published = Roster.of(own.newsroom(), theirs.entries);
-        if (published.filter(it -> !it.all(Founding.class).toList().containsAll(own.all(Founding.class).toList())).isPresent()) {
-            throw afterGivingDismissals(own, new Problem(
-                    "Another copy of the folder has been migrated, from another roster.",
-                    "Move " + path + " away, and run `hollowmere newsroom fetch`."));
+        if (published
+                .filter(it -> !it.all(Founding.class)
+                        .toList()
+                        .containsAll(own.all(Founding.class).toList()))
+                .isPresent()) {
+            throw afterGivingDismissals(
+                    own,
+                    new Problem(
+                            "Another copy of the folder has been migrated, from another roster.",
+                            "Move " + path + " away, and run `hollowmere newsroom fetch`."));
         }
         var union = new Union(own, published, today.earliest());
         Quorum took = write(recordsOf(union.roster(), handover.prekeys(), today));
         if (took.standings().isEmpty()) {
             Problem why = Opening.whyClosed(took);
-            throw new Problem(why.what() + " Roster " + union.roster().terms().number() + " was sent to the hosts, and may be in effect all the same.", why.hint());
+            throw new Problem(
+                    why.what() + " Roster " + union.roster().terms().number()
+                            + " was sent to the hosts, and may be in effect all the same.",
+                    why.hint());
         }
 
         var hosts = new HostReport(file, group.view(), took);
-        var updated = new RosterFile(union.roster(), hosts.seatings(), file.warrant(), took.standings().size() > 1 ? 0 : file.foundsUntil(), hosts.newcomer());
+        var updated = new RosterFile(
+                union.roster(),
+                hosts.seatings(),
+                file.warrant(),
+                took.standings().size() > 1 ? 0 : file.foundsUntil(),
+                hosts.newcomer());
         var notes = new ArrayList<>(union.notes());
         notes.addAll(hosts.notes());
         notes.addAll(save(path, file, updated));
@@ -151,22 +166,36 @@ public final class Publication implements AutoCloseable {
     }
 
     private static void checkDates(RosterEntry.Renewal renewal, int today) throws Problem {
-        String hint = "By the network's clock it is " + LocalDate.ofEpochDay(today) + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.";
+        String hint = "By the network's clock it is " + LocalDate.ofEpochDay(today)
+                + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.";
         if (renewal.expires() <= today) {
-            throw new Problem("This roster has been out of date since " + LocalDate.ofEpochDay(renewal.expires()) + ", so it was not published: nobody could have written.", hint);
+            throw new Problem(
+                    "This roster has been out of date since " + LocalDate.ofEpochDay(renewal.expires())
+                            + ", so it was not published: nobody could have written.",
+                    hint);
         }
         if (renewal.signedOn() > today + 1) {
-            throw new Problem("The date was ahead when this roster was signed, on " + LocalDate.ofEpochDay(renewal.signedOn()) + ", so it was not published.", hint);
+            throw new Problem(
+                    "The date was ahead when this roster was signed, on " + LocalDate.ofEpochDay(renewal.signedOn())
+                            + ", so it was not published.",
+                    hint);
         }
     }
 
     private Reading read() throws IOException {
         var entries = new ArrayList<RosterEntry>();
-        Page last = group.readToEnd(Records.directory(0, 0), NO_CREDENTIAL, Cursor.START, _ -> true, Patience.all(timeouts.response()), page -> {
-            for (Found found : page.found()) {
-                if (records.open(found.entry()) instanceof NewsroomRecord.OfRoster(var entry)) entries.add(entry);
-            }
-        });
+        Page last = group.readToEnd(
+                Records.directory(0, 0),
+                NO_CREDENTIAL,
+                Cursor.START,
+                _ -> true,
+                Patience.all(timeouts.response()),
+                page -> {
+                    for (Found found : page.found()) {
+                        if (records.open(found.entry()) instanceof NewsroomRecord.OfRoster(var entry))
+                            entries.add(entry);
+                    }
+                });
         return new Reading(entries, last.complete());
     }
 
@@ -176,15 +205,26 @@ public final class Publication implements AutoCloseable {
                 .filter(entry -> entry.statement() instanceof RosterEntry.Dismissal)
                 .map(entry -> records.entryOf(new NewsroomRecord.OfRoster(entry)))
                 .toList();
-        int holders = dismissals.isEmpty() ? 0 : write(dismissals, new Patience(Assurance.ALL, Assurance.ONE_HOST, timeouts.straggler())).standings().size();
-        String given = holders == 0 ? " The roster was not published." : " Only the removals of journalists were published, to " + holders + " of the hosts.";
+        int holders = dismissals.isEmpty()
+                ? 0
+                : write(dismissals, new Patience(Assurance.ALL, Assurance.ONE_HOST, timeouts.straggler()))
+                        .standings()
+                        .size();
+        String given = holders == 0
+                ? " The roster was not published."
+                : " Only the removals of journalists were published, to " + holders + " of the hosts.";
         return new Problem(problem.what() + given, problem.hint());
     }
 
     /** Renewals come last, so that a host never has a roster that lacks its journalists. */
     private List<Entry> recordsOf(Roster roster, List<WeeklyPrekey> prekeys, Today today) {
-        Stream<NewsroomRecord> keys = KeyDirectory.of(roster, prekeys).weeks(Days.week(today.network()), WeeklyPrekey.WEEKS_AHEAD).prekeys().stream()
-                .map(prekey -> new NewsroomRecord.Prekey(roster.hiringOf(prekey.journalist()).orElseThrow(), prekey));
+        Stream<NewsroomRecord> keys =
+                KeyDirectory.of(roster, prekeys)
+                        .weeks(Days.week(today.network()), WeeklyPrekey.WEEKS_AHEAD)
+                        .prekeys()
+                        .stream()
+                        .map(prekey -> new NewsroomRecord.Prekey(
+                                roster.hiringOf(prekey.journalist()).orElseThrow(), prekey));
         Stream<NewsroomRecord> entries = roster.entries().stream()
                 .sorted(Comparator.comparing(entry -> entry.statement() instanceof RosterEntry.Renewal))
                 .map(NewsroomRecord.OfRoster::new);

@@ -1,18 +1,21 @@
 package org.hollowmere.newsroom.admin;
 
-import org.hollowmere.store.wire.Encoding;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.hollowmere.newsroom.format.Invitation;
-import java.util.List;
-import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.newsroom.upgrade.OldRoster;
-import java.util.Optional;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.hollowmere.node.store.PrivateFiles;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.newsroom.format.Roster;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.upgrade.OldRoster;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.group.Warrant;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * The file {@code roster}: all that an administrator carries between the root key and the network. Every part that hosts
@@ -23,7 +26,8 @@ import org.hollowmere.core.wire.WireReader;
  * @param foundsUntil the day from which empty hosts are no longer taken for new ones. It is 0 once the hosts have served.
  * @param newcomer the number of a replacement that is not known to have caught up, or 0
  */
-public record RosterFile(Roster roster, List<Seating> seatings, Optional<Warrant> warrant, int foundsUntil, int newcomer) {
+public record RosterFile(
+        Roster roster, List<Seating> seatings, Optional<Warrant> warrant, int foundsUntil, int newcomer) {
     public static RosterFile read(Path file) throws Problem {
         try {
             byte[] bytes = Files.readAllBytes(file);
@@ -49,7 +53,10 @@ public record RosterFile(Roster roster, List<Seating> seatings, Optional<Warrant
         Roster roster = Roster.read(in);
         return new RosterFile(
                 roster,
-                Encoding.list(in, Seating.SEATS, _ -> Seating.read(in, roster.newsroom().group())),
+                Encoding.list(
+                        in,
+                        Seating.SEATS,
+                        _ -> Seating.read(in, roster.newsroom().group())),
                 Encoding.optional(in, Warrant::read),
                 Encoding.number(in),
                 Encoding.number(in));
@@ -74,7 +81,10 @@ public record RosterFile(Roster roster, List<Seating> seatings, Optional<Warrant
 
     /** How the administrator knows a host: by its number, and its seat too if two copies of the folder gave out that number. */
     public String label(Seating host) {
-        boolean isShared = seatings.stream().filter(other -> other.number() == host.number()).count() > 1;
+        boolean isShared = seatings.stream()
+                        .filter(other -> other.number() == host.number())
+                        .count()
+                > 1;
         return host.number() + (isShared ? "." + (host.seat() + 1) : "");
     }
 

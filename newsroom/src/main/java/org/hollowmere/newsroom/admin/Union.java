@@ -1,15 +1,14 @@
 package org.hollowmere.newsroom.admin;
 
-import java.util.ArrayList;
-import org.hollowmere.newsroom.format.Journalist;
-import java.util.List;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
-
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
+import org.hollowmere.node.problem.Problem;
 
 /**
  * A folder's roster, joined with the hosts'. Hirings and dismissals always join. Of the renewals that the hosts lack, only
@@ -22,11 +21,15 @@ final class Union {
     Union(Roster own, Optional<Roster> published, int today) {
         this.own = own;
         Renewal theirs = published.map(Roster::renewal).orElse(null);
-        boolean follows = theirs == null || own.all(Renewal.class).anyMatch(theirs::equals) || theirs.retentionDays() == own.terms().retentionDays();
+        boolean follows = theirs == null
+                || own.all(Renewal.class).anyMatch(theirs::equals)
+                || theirs.retentionDays() == own.terms().retentionDays();
         var entries = new ArrayList<>(published.map(Roster::entries).orElse(List.of()));
         for (RosterEntry entry : own.entries()) {
             // A migration keeps earlier retentions in force under the number 0.
-            if (!(entry.statement() instanceof Renewal renewal) || renewal.number() == 0 || (follows && renewal.equals(own.renewal()))) entries.add(entry);
+            if (!(entry.statement() instanceof Renewal renewal)
+                    || renewal.number() == 0
+                    || (follows && renewal.equals(own.renewal()))) entries.add(entry);
         }
         roster = Roster.of(own.newsroom(), entries).orElseThrow().withoutSpentRenewals(today);
     }
@@ -39,14 +42,22 @@ final class Union {
     List<String> notes() {
         var notes = new ArrayList<String>();
         List<Journalist> present = roster.terms().journalists();
-        List<Journalist> removedHere = own.all(RosterEntry.Dismissal.class).map(RosterEntry.Dismissal::journalist).toList();
+        List<Journalist> removedHere = own.all(RosterEntry.Dismissal.class)
+                .map(RosterEntry.Dismissal::journalist)
+                .toList();
         for (Journalist each : present) {
             if (own.terms().names(each.id())) continue;
-            notes.add("Another copy of the folder has added " + JournalistNames.of(each, present) + ", who can read new tips."
-                    + (JournalistNames.namesakes(removedHere, each.name()).isEmpty() ? "" : " This copy has removed only an earlier desk of that name, so remove them again if they have left."));
+            notes.add(
+                    "Another copy of the folder has added " + JournalistNames.of(each, present)
+                            + ", who can read new tips."
+                            + (JournalistNames.namesakes(removedHere, each.name())
+                                            .isEmpty()
+                                    ? ""
+                                    : " This copy has removed only an earlier desk of that name, so remove them again if they have left."));
         }
         for (Journalist each : own.terms().journalists()) {
-            if (!roster.terms().names(each.id())) notes.add(each.name() + " is not in the roster, because of another copy of the folder.");
+            if (!roster.terms().names(each.id()))
+                notes.add(each.name() + " is not in the roster, because of another copy of the folder.");
         }
         return notes;
     }
@@ -54,10 +65,12 @@ final class Union {
     /** Fails if the hosts' terms are not at least those that the folder has signed. */
     void checkRenewed(List<String> notes) throws Problem {
         Roster.Terms now = roster.terms();
-        if (now.expires() >= own.terms().expires() && now.retentionDays() == own.terms().retentionDays()) return;
+        if (now.expires() >= own.terms().expires()
+                && now.retentionDays() == own.terms().retentionDays()) return;
         throw new Problem(
                 "Another copy of the folder has signed since, so this one's renewal does not hold. Its other changes were published. The roster is out of date from "
-                        + LocalDate.ofEpochDay(now.expires()) + ", and mail is kept for " + now.retentionDays() + " days. " + String.join(" ", notes),
+                        + LocalDate.ofEpochDay(now.expires()) + ", and mail is kept for " + now.retentionDays()
+                        + " days. " + String.join(" ", notes),
                 "The file now has the hosts' roster. Put it beside the root key, check `hollowmere newsroom show`, renew, and publish again.");
     }
 }

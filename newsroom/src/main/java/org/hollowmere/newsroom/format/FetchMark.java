@@ -1,14 +1,13 @@
 package org.hollowmere.newsroom.format;
 
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.store.wire.Suite;
-
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * A journalist's word that their desk has a letter with its files. Until a letter has one, hosts tell their operators that
@@ -39,6 +38,10 @@ public record FetchMark(JournalistId journalist, ItemId letter, int expires, byt
     }
 
     private byte[] signedPart() {
-        return new WireWriter().bytes(journalist.reveal()).bytes(letter.reveal()).u32(expires).toBytes();
+        return new WireWriter()
+                .bytes(journalist.reveal())
+                .bytes(letter.reveal())
+                .u32(expires)
+                .toBytes();
     }
 }

@@ -1,12 +1,11 @@
 package org.hollowmere.newsroom.format;
 
-import java.util.Set;
-import org.hollowmere.core.wire.WireReader;
-
 import java.util.List;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.wire.Encoding;
 

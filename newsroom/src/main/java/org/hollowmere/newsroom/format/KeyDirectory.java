@@ -1,8 +1,5 @@
 package org.hollowmere.newsroom.format;
 
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.store.wire.Encoding;
-
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +10,8 @@ import java.util.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.Encoding;
 
 /** A roster with its journalists' prekeys: all that is public about a newsroom. It can be taken from anyone. */
 public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {

@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.format;
 
-import org.hollowmere.store.wire.Encoding;
-
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,6 +16,7 @@ import org.hollowmere.newsroom.format.RosterEntry.Dismissal;
 import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.RosterEntry.Hiring;
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * Who a newsroom's journalists are, and for how long: what follows from a set of {@link RosterEntry}. It is a two-phase
@@ -118,7 +117,10 @@ public final class Roster {
     }
 
     public <T extends RosterEntry.Statement> Stream<T> all(Class<T> type) {
-        return entries.stream().map(RosterEntry::statement).filter(type::isInstance).map(type::cast);
+        return entries.stream()
+                .map(RosterEntry::statement)
+                .filter(type::isInstance)
+                .map(type::cast);
     }
 
     /** Grows with every hiring and dismissal. */
@@ -131,7 +133,8 @@ public final class Roster {
     }
 
     public Roster with(Collection<RosterEntry> more) {
-        return new Roster(newsroom, Stream.concat(entries.stream(), more.stream()).toList());
+        return new Roster(
+                newsroom, Stream.concat(entries.stream(), more.stream()).toList());
     }
 
     /** Whether the entry can still make a difference. Only a renewal that another has outdone in every way cannot. */
@@ -144,7 +147,8 @@ public final class Roster {
 
     /** For keeping. Give it the earlier of the two clocks' days. */
     public Roster withoutSpentRenewals(int today) {
-        return new Roster(newsroom, entries.stream().filter(entry -> needs(entry, today)).toList());
+        return new Roster(
+                newsroom, entries.stream().filter(entry -> needs(entry, today)).toList());
     }
 
     /** An item made late on {@code day} is still kept for the whole retention. */

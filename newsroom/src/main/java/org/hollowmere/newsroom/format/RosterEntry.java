@@ -1,8 +1,5 @@
 package org.hollowmere.newsroom.format;
 
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.store.wire.Suite;
-
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -10,6 +7,8 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /** One statement of a newsroom's root key. A {@link Roster} is a set of them, so any copy of that key can add one. */
 public record RosterEntry(Statement statement, byte[] signature) {

@@ -1,10 +1,9 @@
 package org.hollowmere.newsroom.format;
 
-import org.hollowmere.core.wire.Bytes;
 import java.util.Comparator;
-
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;

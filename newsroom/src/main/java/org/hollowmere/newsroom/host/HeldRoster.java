@@ -1,21 +1,21 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.core.crypto.Address;
 import java.util.Collection;
-import org.hollowmere.newsroom.format.Credential;
-import org.hollowmere.store.wire.Encoding;
 import java.util.HashSet;
-import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.JournalistId;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.newsroom.format.NewsroomId;
 import java.util.Optional;
-import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.format.RosterEntry;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.Credential;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.store.wire.Encoding;
 
 /** The roster that a host goes by, and the desks that have shown that they are in it. Any thread may use it. */
 final class HeldRoster {
@@ -49,10 +49,10 @@ final class HeldRoster {
     }
 
     /** False unless the credential is that of a present journalist. */
-    boolean admitDesk(Address caller, Address host, byte[] bytes) {
+    boolean admitDesk(Address caller, byte[] bytes) {
         try {
             Credential credential = Encoding.whole(bytes, Credential::read);
-            credential.verify(caller, host);
+            credential.verify(caller, newsroom);
             if (!isPresent(credential.journalist())) return false;
             synchronized (desks) {
                 desks.putLast(caller, credential.journalist());

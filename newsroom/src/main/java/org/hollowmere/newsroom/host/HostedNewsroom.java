@@ -1,13 +1,13 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.node.store.DataDirectory;
-import org.hollowmere.store.host.HostedStore;
+import java.nio.file.Path;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.upgrade.OldHostKey;
-import java.nio.file.Path;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.host.HostedStore;
 
 /** Runs a {@link NewsroomHost} on a router, with its store in the router's data directory. */
 public final class HostedNewsroom {

@@ -1,26 +1,26 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.core.crypto.Address;
 import java.io.Closeable;
-import org.hollowmere.store.platform.Futures;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.upgrade.OldDirectory;
 import org.hollowmere.newsroom.upgrade.OldHostFolder;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.store.platform.Signal;
-import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.host.StoreHost;
-import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Signal;
 import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One of a newsroom's hosts: a {@link StoreHost} under the {@link NewsroomPolicy}, and what its operator is told. */
 public final class NewsroomHost implements RpcTransport.Service, Closeable {
@@ -66,7 +66,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     @Override
     public byte[] answer(Address caller, byte[] request) {
-        return OldDirectory.isRequest(request) ? old.answer(policy.roster().isPresent()) : store.answer(caller, request);
+        return OldDirectory.isRequest(request)
+                ? old.answer(policy.roster().isPresent())
+                : store.answer(caller, request);
     }
 
     @Override
@@ -111,8 +113,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 } catch (IOException e) {
                     LOG.debug("Cannot check the newsroom host: {}", e.getMessage());
                 }
-                Platform.current().sleep(timeouts.retry().plus(Futures.since(began).multipliedBy(REST_FACTOR)));
-                due.await(warnings().isEmpty() ? timeouts.response() : timeouts.retry().multipliedBy(2));
+                Platform.current()
+                        .sleep(timeouts.retry().plus(Futures.since(began).multipliedBy(REST_FACTOR)));
+                due.await(
+                        warnings().isEmpty()
+                                ? timeouts.response()
+                                : timeouts.retry().multipliedBy(2));
             }
         } catch (InterruptedException _) {
             // The process is ending.
@@ -123,8 +129,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         return new NewsroomStatus(
                 isCaughtUp(),
                 percentFull,
-                policy.roster().map(roster -> roster.terms().expires() - today.network()).orElse(0),
+                policy.roster()
+                        .map(roster -> roster.terms().expires() - today.network())
+                        .orElse(0),
                 warnings().size(),
-                unfetched.values().stream().mapToInt(expires -> expires - today.network()).min());
+                unfetched.values().stream()
+                        .mapToInt(expires -> expires - today.network())
+                        .min());
     }
 }

@@ -1,36 +1,35 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.core.crypto.Address;
-import java.util.ArrayList;
-import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.store.record.Entry;
-import org.hollowmere.newsroom.format.FetchMark;
-import org.hollowmere.store.disk.Holdings;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.FetchMark;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
-import java.util.List;
-import org.hollowmere.store.record.Listed;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import java.util.Optional;
-import org.hollowmere.store.disk.Policy;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.record.Refusal;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.store.record.Selection;
-import java.util.Set;
-import org.hollowmere.store.platform.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
-
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.disk.Holdings;
+import org.hollowmere.store.disk.Policy;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Selection;
 
 /** What a newsroom's host takes in, shows and keeps. */
 public final class NewsroomPolicy implements Policy {
@@ -43,7 +42,6 @@ public final class NewsroomPolicy implements Policy {
     private static final long DIRECTORY_BYTES = 2 << 20;
 
     private final Records records;
-    private final Address address;
     private final long quota;
     private final Runnable onChange;
     private final HeldRoster roster;
@@ -55,7 +53,6 @@ public final class NewsroomPolicy implements Policy {
         this.quota = quota;
         this.onChange = onChange;
         records = new Records(NewsroomId.of(key.view().group()));
-        address = key.address();
         roster = new HeldRoster(records.newsroom());
         unfetched = new UnfetchedMail(records, roster);
         prices = new Prices(quota, onChange);
@@ -80,9 +77,19 @@ public final class NewsroomPolicy implements Policy {
         return switch (record) {
             case NewsroomRecord.OfRoster(RosterEntry signed) -> admit(signed, today);
             case NewsroomRecord.Prekey(var _, WeeklyPrekey prekey) ->
-                admitFrom(prekey.journalist(), entry, today, (KeyDirectory.MAX_WEEKS + 1) * Days.PER_WEEK, Admission.GRANTED);
+                admitFrom(
+                        prekey.journalist(),
+                        entry,
+                        today,
+                        (KeyDirectory.MAX_WEEKS + 1) * Days.PER_WEEK,
+                        Admission.GRANTED);
             case NewsroomRecord.Fetched(var _, FetchMark mark) ->
-                admitFrom(mark.journalist(), entry, today, Roster.MAX_RETENTION_DAYS + FetchMark.EXTRA_DAYS + 2, this::roomForMark);
+                admitFrom(
+                        mark.journalist(),
+                        entry,
+                        today,
+                        Roster.MAX_RETENTION_DAYS + FetchMark.EXTRA_DAYS + 2,
+                        this::roomForMark);
             case NewsroomRecord.Mail mail -> admit(mail, entry, today);
             case NewsroomRecord.Deletion deletion -> admit(deletion, entry, today);
         };
@@ -91,18 +98,26 @@ public final class NewsroomPolicy implements Policy {
     /** It pays the present price, or files that were announced early would fill the host cheaply. */
     @Override
     public Admission admitChunk(Entry entry, int index, byte[] credential, Today today) {
-        if (!(records.open(entry) instanceof NewsroomRecord.Mail mail)) return Admission.refusing(Refusal.Reason.INVALID);
-        int paid = records.paid(credential.length == Long.BYTES ? new NewsroomRecord.Mail(Bytes.i64(credential, 0), mail.item()) : mail);
-        return holdings -> prices.charge(holdings, entry.account(), entry.chunks().length(index), paid);
+        if (!(records.open(entry) instanceof NewsroomRecord.Mail mail))
+            return Admission.refusing(Refusal.Reason.INVALID);
+        int paid = records.paid(
+                credential.length == Long.BYTES
+                        ? new NewsroomRecord.Mail(Bytes.i64(credential, 0), mail.item())
+                        : mail);
+        return holdings ->
+                prices.charge(holdings, entry.account(), entry.chunks().length(index), paid);
     }
 
     @Override
     public Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving) {
         if (selection.kinds().isEmpty()) return Optional.empty();
-        if (isOnlyOf(PUBLIC, selection) || (isOnlyOf(IN_BOXES, selection) && !selection.boxes().isEmpty())) return Optional.of(selection);
-        if (!roster.admitDesk(caller, address, credential)) return Optional.empty();
+        if (isOnlyOf(PUBLIC, selection)
+                || (isOnlyOf(IN_BOXES, selection) && !selection.boxes().isEmpty())) return Optional.of(selection);
+        if (!roster.admitDesk(caller, credential)) return Optional.empty();
         // Until the host serves, its roster may still name someone who has left, and who can open a provisional letter.
-        List<Integer> kinds = selection.kinds().stream().filter(kind -> serving || kind != Kind.PROVISIONAL_LETTER.ordinal()).toList();
+        List<Integer> kinds = selection.kinds().stream()
+                .filter(kind -> serving || kind != Kind.PROVISIONAL_LETTER.ordinal())
+                .toList();
         return Optional.of(new Selection(kinds, selection.boxes(), selection.inline()));
     }
 
@@ -127,7 +142,8 @@ public final class NewsroomPolicy implements Policy {
     public void onOpened(Holdings holdings) throws IOException {
         var entries = new ArrayList<RosterEntry>();
         for (Listed line : holdings.list(Records.select(List.of(), Kind.ROSTER_ENTRY), 0, Integer.MAX_VALUE)) {
-            if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.OfRoster(var entry)) entries.add(entry);
+            if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.OfRoster(var entry))
+                entries.add(entry);
         }
         roster.add(entries);
         onChange.run();
@@ -137,7 +153,8 @@ public final class NewsroomPolicy implements Policy {
     public void onStored(Entry entry, Holdings holdings) {
         switch (records.open(entry)) {
             case NewsroomRecord.OfRoster(RosterEntry signed) -> roster.add(List.of(signed));
-            case NewsroomRecord.Mail(var _, Item item) when item.header().kind() == Item.Kind.LETTER -> unfetched.add(item.header());
+            case NewsroomRecord.Mail(var _, Item item)
+            when item.header().kind() == Item.Kind.LETTER -> unfetched.add(item.header());
             default -> {}
         }
         onChange.run();
@@ -167,7 +184,8 @@ public final class NewsroomPolicy implements Policy {
 
     /** It holds at once, so that a host which cannot write still heeds it. */
     private void heedDismissal(NewsroomRecord record) {
-        if (record instanceof NewsroomRecord.OfRoster(var entry) && entry.statement() instanceof RosterEntry.Dismissal) roster.add(List.of(entry));
+        if (record instanceof NewsroomRecord.OfRoster(var entry) && entry.statement() instanceof RosterEntry.Dismissal)
+            roster.add(List.of(entry));
     }
 
     private Admission admit(RosterEntry entry, Today today) {
@@ -181,7 +199,8 @@ public final class NewsroomPolicy implements Policy {
         return roster.get().map(held -> held.needs(entry, today.earliest())).orElse(true);
     }
 
-    private Admission admitFrom(JournalistId journalist, Entry entry, Today today, int longestDays, Admission otherwise) {
+    private Admission admitFrom(
+            JournalistId journalist, Entry entry, Today today, int longestDays, Admission otherwise) {
         if (roster.isDismissed(journalist)) return Admission.refusing(Refusal.Reason.NOT_ALLOWED);
         boolean hasGoodDate = !today.hasExpired(entry.expires()) && entry.expires() - today.latest() <= longestDays;
         return hasGoodDate ? otherwise : Admission.refusing(Refusal.Reason.WRONG_DATE);
@@ -197,7 +216,9 @@ public final class NewsroomPolicy implements Policy {
         if (held == null) return Admission.refusing(Refusal.Reason.CATCHING_UP);
         Item.Header header = mail.item().header();
         // One clock that is ahead must not let in items that no reader will take for months.
-        if (today.hasExpired(header.expires()) || header.day() - 1 > today.earliest() || header.expires() > held.latestExpiryOfItem(header.day())) {
+        if (today.hasExpired(header.expires())
+                || header.day() - 1 > today.earliest()
+                || header.expires() > held.latestExpiryOfItem(header.day())) {
             return Admission.refusing(Refusal.Reason.WRONG_DATE);
         }
         int paid = records.paid(mail);

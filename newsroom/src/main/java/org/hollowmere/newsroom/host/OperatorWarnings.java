@@ -1,22 +1,22 @@
 package org.hollowmere.newsroom.host;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.LocalDate;
+import java.util.stream.Stream;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.protocol.Standing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.store.host.StoreHost;
-import java.util.stream.Stream;
-import org.hollowmere.store.platform.Today;
-
-import org.hollowmere.store.protocol.HostStatus;
 
 /** What a host's operator should put right, for `hollowmere status`. Each warning is logged when it first appears. */
 final class OperatorWarnings {
     private static final Logger LOG = LoggerFactory.getLogger("host");
-    private static final String MAKE_ROOM = " Raise --newsroom-quota-mib, free some disk, or have the journalists delete what they have read.";
+    private static final String MAKE_ROOM =
+            " Raise --newsroom-quota-mib, free some disk, or have the journalists delete what they have read.";
     private static final String NOT_CAUGHT_UP =
             "The newsroom host has not caught up with the other hosts. Do not restart another host, or replace its disk, until this warning has gone.";
     private static final String NO_SEAT =
@@ -26,7 +26,9 @@ final class OperatorWarnings {
 
     /** The rest may be a little old, but operators replace disks by this one. */
     List<String> current(boolean isBehind) {
-        return isBehind ? Stream.concat(Stream.of(NOT_CAUGHT_UP), current.stream()).toList() : current;
+        return isBehind
+                ? Stream.concat(Stream.of(NOT_CAUGHT_UP), current.stream()).toList()
+                : current;
     }
 
     private void show(List<String> warnings) {
@@ -42,10 +44,12 @@ final class OperatorWarnings {
         }
         var now = new ArrayList<String>();
         status.warnings().forEach(warning -> now.add(describe(warning)));
-        if (policy.prices().takeRefusedForSpace()) now.add("The newsroom host has refused mail for lack of space." + MAKE_ROOM);
+        if (policy.prices().takeRefusedForSpace())
+            now.add("The newsroom host has refused mail for lack of space." + MAKE_ROOM);
         policy.roster().filter(_ -> status.state() != Standing.State.OUSTED).ifPresent(roster -> {
             if (roster.terms().expires() - today.network() <= Roster.WARNING_DAYS) {
-                now.add("From " + LocalDate.ofEpochDay(roster.terms().expires()) + " the roster is out of date, and nobody can"
+                now.add("From " + LocalDate.ofEpochDay(roster.terms().expires())
+                        + " the roster is out of date, and nobody can"
                         + " write. Run `hollowmere newsroom renew`, and publish the result.");
             }
         });
@@ -54,11 +58,13 @@ final class OperatorWarnings {
 
     private static String describe(HostStatus.Warning warning) {
         String advice = switch (warning) {
-            case CLOSED -> " `hollowmere newsroom publish` founds a new newsroom. If this host ran on another machine before, stop it and copy the folder"
-                    + " `newsroom` from there, which may have the only copy of some mail. The last resort is `publish --accept-loss`.";
+            case CLOSED ->
+                " `hollowmere newsroom publish` founds a new newsroom. If this host ran on another machine before, stop it and copy the folder"
+                        + " `newsroom` from there, which may have the only copy of some mail. The last resort is `publish --accept-loss`.";
             case CATCHING_UP, SILENT_PEER -> " `hollowmere newsroom replace-host` replaces one that is gone for good.";
             case VACANT_SEAT -> " If `hollowmere newsroom show` lists none, `add-host` makes its key.";
-            case NEARLY_FULL, NO_ROOM_TO_COPY -> " The quota is --newsroom-quota-mib. Journalists can also delete what they have read.";
+            case NEARLY_FULL, NO_ROOM_TO_COPY ->
+                " The quota is --newsroom-quota-mib. Journalists can also delete what they have read.";
             default -> "";
         };
         return "About the newsroom host: " + warning.text() + advice;

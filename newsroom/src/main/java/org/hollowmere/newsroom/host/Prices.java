@@ -1,17 +1,17 @@
 package org.hollowmere.newsroom.host;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.Duration;
-import org.hollowmere.store.disk.Holdings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.newsroom.format.ProofOfWork;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.flow.RateMeter;
+import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.disk.Holdings;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Tag;
-import java.util.concurrent.TimeUnit;
 
 /** What a caller must pay for space on a host, and whether there is any. It is used under the disk's lock. */
 final class Prices {

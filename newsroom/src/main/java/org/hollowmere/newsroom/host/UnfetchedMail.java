@@ -1,22 +1,21 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.store.disk.Holdings;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
-import java.util.List;
-import org.hollowmere.store.record.Listed;
-import java.util.Map;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import java.util.OptionalLong;
-import org.hollowmere.store.record.RecordId;
-import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.format.ResumeNote;
-import org.hollowmere.store.record.Selection;
-import org.hollowmere.store.host.StoreHost;
-import java.util.TreeMap;
-
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.disk.Holdings;
+import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Selection;
 
 /** The letters on a host that no present journalist's desk has fetched. It remembers only their days. */
 final class UnfetchedMail {
@@ -41,7 +40,8 @@ final class UnfetchedMail {
 
     boolean isFetched(RecordId letter, Holdings holdings) throws IOException {
         for (Journalist each : roster.journalists()) {
-            if (!holdings.holding(Records.idOfMark(each.id(), Records.itemOf(letter))).isAbsent()) return true;
+            if (!holdings.holding(Records.idOfMark(each.id(), Records.itemOf(letter)))
+                    .isAbsent()) return true;
         }
         return false;
     }
@@ -52,7 +52,9 @@ final class UnfetchedMail {
 
     /** A host cannot see which files are a letter's, but they are dated at most a day after it, or as long before as a note lasts. */
     synchronized boolean mayLinkTo(Item.Header files) {
-        return !isCounted || !expiries.subMap(files.day() - 1, true, files.day() + ResumeNote.LIFETIME_DAYS, true).isEmpty();
+        return !isCounted
+                || !expiries.subMap(files.day() - 1, true, files.day() + ResumeNote.LIFETIME_DAYS, true)
+                        .isEmpty();
     }
 
     /** Reads every letter that has no mark, and returns the earliest expiry of each day's. One thread at a time. */
@@ -75,8 +77,11 @@ final class UnfetchedMail {
         List<Listed> letters = holdings.list(LETTERS, after, LETTERS_AT_ONCE);
         for (Listed line : letters) {
             if (isFetched(line.id(), holdings)) continue;
-            if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.Mail mail) add(mail.item().header());
+            if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.Mail mail)
+                add(mail.item().header());
         }
-        return letters.isEmpty() ? OptionalLong.empty() : OptionalLong.of(letters.getLast().position());
+        return letters.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(letters.getLast().position());
     }
 }

@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.protocol;
 
-import org.hollowmere.store.wire.Encoding;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Optional;
@@ -10,7 +8,6 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.FetchMark;
 import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
@@ -18,6 +15,7 @@ import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * All that a newsroom keeps in the store. Each can be checked with the root key alone, so hosts copy them in any order.
@@ -127,7 +125,8 @@ public sealed interface NewsroomRecord {
 
     private static RosterEntry readHiring(WireReader in, NewsroomId newsroom, JournalistId of) throws Malformed {
         RosterEntry entry = RosterEntry.read(in, newsroom);
-        if (entry.statement() instanceof RosterEntry.Hiring hiring && hiring.journalist().id().equals(of)) return entry;
+        if (entry.statement() instanceof RosterEntry.Hiring hiring
+                && hiring.journalist().id().equals(of)) return entry;
         throw new Malformed("the hiring is not the signer's");
     }
 }

@@ -1,31 +1,32 @@
 package org.hollowmere.newsroom.protocol;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.FetchMark;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.MailboxTag;
+import org.hollowmere.newsroom.format.Manifest;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.ProofOfWork;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
+import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.record.Chunks;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Format;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
-import java.util.ArrayList;
-import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.newsroom.format.FetchMark;
-import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.ItemId;
-import java.util.List;
-import org.hollowmere.newsroom.format.MailboxTag;
-import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.newsroom.format.Manifest;
-import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.format.ProofOfWork;
-import org.hollowmere.newsroom.format.RosterEntry;
-import java.util.stream.Stream;
 import org.hollowmere.store.wire.Suite;
-import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.format.WeeklyPrekey;
-
-import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
 
 /** How the store names, files and charges a newsroom's records. */
 public record Records(NewsroomId newsroom) implements Format {
@@ -80,7 +81,8 @@ public record Records(NewsroomId newsroom) implements Format {
     public int paid(NewsroomRecord record) {
         return switch (record) {
             case NewsroomRecord.Mail(long proof, Item item) -> paid(item.id(), proof, ProofOfWork.baseEffort(item));
-            case NewsroomRecord.Deletion(long proof, Tombstone tombstone) -> paid(tombstone.item(newsroom), proof, ProofOfWork.EFFORT_PER_ITEM);
+            case NewsroomRecord.Deletion(long proof, Tombstone tombstone) ->
+                paid(tombstone.item(newsroom), proof, ProofOfWork.EFFORT_PER_ITEM);
             default -> ProofOfWork.MAX_PRICE;
         };
     }
@@ -111,7 +113,8 @@ public record Records(NewsroomId newsroom) implements Format {
         int kind = record.kind().ordinal();
         return switch (record) {
             case NewsroomRecord.OfRoster(RosterEntry entry) -> {
-                int expires = entry.statement() instanceof RosterEntry.Renewal renewal ? renewal.spentOn() : Entry.NEVER;
+                int expires =
+                        entry.statement() instanceof RosterEntry.Renewal renewal ? renewal.spentOn() : Entry.NEVER;
                 var id = new RecordId(Suite.hash("roster entry", Encoding.bytesOf(entry.statement()::write)));
                 yield Entry.of(id, 0, kind, ROSTER_BOX, expires, DIRECTORY, bytes);
             }
@@ -125,15 +128,33 @@ public record Records(NewsroomId newsroom) implements Format {
                 Item.Header header = item.header();
                 Tag account = header.kind() == Item.Kind.FILES ? FILES : LETTERS;
                 long size = item.size() - item.manifest().sealedLength();
-                yield new Entry(idOf(item.id()), 0, kind, boxOf(header), header.expires(), account, size, chunksOf(item.manifest()), Optional.empty(), bytes);
+                yield new Entry(
+                        idOf(item.id()),
+                        0,
+                        kind,
+                        boxOf(header),
+                        header.expires(),
+                        account,
+                        size,
+                        chunksOf(item.manifest()),
+                        Optional.empty(),
+                        bytes);
             }
             case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> {
                 Item.Header header = tombstone.header();
-                yield Entry.of(idOf(tombstone.item(newsroom)), Entry.TOMBSTONE, kind, boxOf(header), header.expires(), LETTERS, bytes);
+                yield Entry.of(
+                        idOf(tombstone.item(newsroom)),
+                        Entry.TOMBSTONE,
+                        kind,
+                        boxOf(header),
+                        header.expires(),
+                        LETTERS,
+                        bytes);
             }
             case NewsroomRecord.Fetched(var _, FetchMark mark) -> {
                 RecordId id = idOfMark(mark.journalist(), mark.letter());
-                yield Entry.of(id, mark.expires(), kind, new Tag(mark.letter().reveal()), mark.expires(), DIRECTORY, bytes);
+                yield Entry.of(
+                        id, mark.expires(), kind, new Tag(mark.letter().reveal()), mark.expires(), DIRECTORY, bytes);
             }
         };
     }

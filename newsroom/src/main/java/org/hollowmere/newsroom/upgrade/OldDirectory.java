@@ -1,28 +1,28 @@
 package org.hollowmere.newsroom.upgrade;
 
-import org.hollowmere.core.crypto.Address;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.store.platform.Futures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import org.hollowmere.newsroom.format.KeyDirectory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.hollowmere.core.wire.Malformed;
 import java.util.Map;
-import org.hollowmere.newsroom.format.NewsroomId;
 import java.util.Optional;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.store.rpc.RpcTransport;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.hollowmere.store.rpc.Timeouts;
-import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.store.wire.Encoding;
 
 /** The roster and prekeys that a host had stored before it was upgraded, and the request by which {@code publish} gets them. */
 public record OldDirectory(OldRoster roster, byte[] rosterBytes, List<WeeklyPrekey> prekeys) {
@@ -40,17 +40,24 @@ public record OldDirectory(OldRoster roster, byte[] rosterBytes, List<WeeklyPrek
     }
 
     /** Of those hosts that answer. It waits for a minute at most, and only until the {@code needed} ones have. */
-    public static Map<Address, Answer> ask(RpcTransport network, NewsroomId newsroom, List<Address> needed, List<Address> others) throws InterruptedIOException {
+    public static Map<Address, Answer> ask(
+            RpcTransport network, NewsroomId newsroom, List<Address> needed, List<Address> others)
+            throws InterruptedIOException {
         var answers = new LinkedHashMap<Address, Answer>();
         Timeouts timeouts = network.timeouts();
-        for (long began = Platform.current().nanoTime(); !answers.keySet().containsAll(needed) && !Futures.hasPassed(timeouts.response(), began); ) {
+        for (long began = Platform.current().nanoTime();
+                !answers.keySet().containsAll(needed) && !Futures.hasPassed(timeouts.response(), began); ) {
             var calls = new LinkedHashMap<Address, CompletableFuture<byte[]>>();
             var channels = new ArrayList<RpcTransport.Channel>();
-            for (Address host : Stream.concat(needed.stream(), others.stream()).filter(it -> !answers.containsKey(it)).toList()) {
+            for (Address host : Stream.concat(needed.stream(), others.stream())
+                    .filter(it -> !answers.containsKey(it))
+                    .toList()) {
                 channels.add(network.connect(host));
                 calls.put(host, channels.getLast().call(new byte[] {TYPE}));
             }
-            Futures.completesWithin(CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new)), timeouts.straggler().multipliedBy(3));
+            Futures.completesWithin(
+                    CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new)),
+                    timeouts.straggler().multipliedBy(3));
             calls.forEach((host, call) -> parse(call, newsroom).ifPresent(answer -> answers.put(host, answer)));
             channels.forEach(RpcTransport.Channel::reset);
             if (answers.values().stream().filter(Answer::hasRoster).count() > 1) break;
@@ -69,14 +76,18 @@ public record OldDirectory(OldRoster roster, byte[] rosterBytes, List<WeeklyPrek
         OldRoster roster = OldRoster.read(in);
         if (!roster.newsroom().equals(newsroom)) throw new Malformed("the roster is another newsroom's");
         byte[] rosterBytes = Arrays.copyOf(bytes, bytes.length - in.remaining());
-        return new OldDirectory(roster, rosterBytes, in.end(Encoding.list(in, KeyDirectory.MAX_PREKEYS, _ -> WeeklyPrekey.read(in, newsroom))));
+        return new OldDirectory(
+                roster,
+                rosterBytes,
+                in.end(Encoding.list(in, KeyDirectory.MAX_PREKEYS, _ -> WeeklyPrekey.read(in, newsroom))));
     }
 
     private static Optional<Answer> parse(CompletableFuture<byte[]> call, NewsroomId newsroom) {
         try {
             var in = new WireReader(Futures.await(call, Duration.ZERO));
             if (in.u8() != TYPE) return Optional.empty();
-            return Optional.of(new Answer(in.flag(), in.remaining() == 0 ? Optional.empty() : Optional.of(read(in, newsroom))));
+            return Optional.of(
+                    new Answer(in.flag(), in.remaining() == 0 ? Optional.empty() : Optional.of(read(in, newsroom))));
         } catch (IOException | Malformed _) {
             return Optional.empty();
         }

@@ -1,39 +1,39 @@
 package org.hollowmere.newsroom.upgrade;
 
-import org.hollowmere.core.crypto.Address;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.hollowmere.store.wire.Encoding;
-import java.nio.file.Files;
 import java.util.HashMap;
-import java.io.IOException;
-import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.JournalistId;
 import java.util.List;
-import org.hollowmere.core.wire.Malformed;
 import java.util.Map;
-import java.util.regex.Matcher;
-import org.hollowmere.newsroom.format.NewsroomId;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import org.hollowmere.node.store.PrivateFiles;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.core.crypto.Seed;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry.Dismissal;
 import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.RosterEntry.Hiring;
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
 import org.hollowmere.newsroom.format.RosterEntry.Statement;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.wire.Encoding;
 
 /** An administrator's folder of 179b17f6 or earlier, and the entries and seatings that say the same. */
 public final class OldFolder {
@@ -71,7 +71,9 @@ public final class OldFolder {
         if (Files.notExists(own)) throw new Problem(folder + " is of this version already.", "Nothing was changed.");
         byte[] bytes = bytesOf(own);
         List<OldRoster> history = parse(own, bytes);
-        OldRoster base = published.isEmpty() ? history.getFirst() : parse(published.get(), bytesOf(published.get())).getFirst();
+        OldRoster base = published.isEmpty()
+                ? history.getFirst()
+                : parse(published.get(), bytesOf(published.get())).getFirst();
         if (!base.newsroom().equals(history.getFirst().newsroom()))
             throw new Problem("That is another newsroom's roster.", "Nothing was changed.");
         return new OldFolder(folder, bytes, history, base);
@@ -96,17 +98,23 @@ public final class OldFolder {
      */
     public List<Statement> statements(int today) {
         Map<JournalistId, Journalist> former = formerJournalists();
-        var statements = new ArrayList<Statement>(List.of(new Founding(base.terms().name(), base.origin())));
+        var statements =
+                new ArrayList<Statement>(List.of(new Founding(base.terms().name(), base.origin())));
         for (Journalist each : base.terms().journalists()) {
-            if (!former.containsKey(each.id()) && base.forks().stream().allMatch(fork -> fork.terms().journalists().contains(each)))
+            if (!former.containsKey(each.id())
+                    && base.forks().stream()
+                            .allMatch(fork -> fork.terms().journalists().contains(each)))
                 statements.add(new Hiring(base.origin(), each));
         }
         former.values().forEach(each -> statements.add(new Dismissal(each)));
         // These keep the mail of earlier retentions in sight. The roster's own is renewed above them.
         for (OldRoster each : base.withForks()) {
             OldRoster.Terms terms = each.terms();
-            if (terms.formerUntil() > today) statements.add(renewal(0, today, terms.formerUntil() - terms.formerDays(), terms.formerDays()));
-            int number = each.equals(base) ? Math.max(terms.number(), history.getFirst().terms().number()) : 0;
+            if (terms.formerUntil() > today)
+                statements.add(renewal(0, today, terms.formerUntil() - terms.formerDays(), terms.formerDays()));
+            int number = each.equals(base)
+                    ? Math.max(terms.number(), history.getFirst().terms().number())
+                    : 0;
             statements.add(renewal(number, today, terms.expires(), terms.retentionDays()));
         }
         return statements;
@@ -124,8 +132,10 @@ public final class OldFolder {
         int seated = Math.min(hosts.size(), Seating.SEATS);
         var seatings = new ArrayList<Seating>();
         for (int seat = 0; seat < seated; seat++) {
-            List<Address> formers = hosts.stream().skip(seated).limit(Seating.MAX_FORMERS).toList();
-            seatings.add(Seating.sign(root, seat, requireNonNull(numbers.get(hosts.get(seat))), hosts.get(seat), formers));
+            List<Address> formers =
+                    hosts.stream().skip(seated).limit(Seating.MAX_FORMERS).toList();
+            seatings.add(
+                    Seating.sign(root, seat, requireNonNull(numbers.get(hosts.get(seat))), hosts.get(seat), formers));
         }
         return seatings;
     }
@@ -142,10 +152,12 @@ public final class OldFolder {
         // Version 2 listed no removals, but the rosters that it replaced show them.
         known.values().stream()
                 .map(Journalist::id)
-                .filter(id -> history.getFirst().terms().journalists().stream().noneMatch(it -> it.id().equals(id)))
+                .filter(id -> history.getFirst().terms().journalists().stream()
+                        .noneMatch(it -> it.id().equals(id)))
                 .forEach(removed::add);
         var former = new TreeMap<JournalistId, Journalist>();
-        for (JournalistId id : removed) former.put(id, known.getOrDefault(id, new Journalist(id, "A former journalist")));
+        for (JournalistId id : removed)
+            former.put(id, known.getOrDefault(id, new Journalist(id, "A former journalist")));
         return former;
     }
 
@@ -154,9 +166,12 @@ public final class OldFolder {
         var numbers = new HashMap<Address, Integer>();
         try (var files = Files.list(path)) {
             // Keys come first, since only they have a checksum.
-            for (Path file : files.sorted(Comparator.comparing(it -> !it.toString().endsWith(".key"))).toList()) {
+            for (Path file : files.sorted(
+                            Comparator.comparing(it -> !it.toString().endsWith(".key")))
+                    .toList()) {
                 Matcher name = HOST_FILE.matcher(String.valueOf(file.getFileName()));
-                if (name.matches()) addressIn(file).ifPresent(host -> numbers.putIfAbsent(host, Integer.valueOf(name.group(1))));
+                if (name.matches())
+                    addressIn(file).ifPresent(host -> numbers.putIfAbsent(host, Integer.valueOf(name.group(1))));
             }
         } catch (IOException e) {
             throw Problem.cannot("read " + path, e, "Nothing was changed.");
@@ -171,9 +186,11 @@ public final class OldFolder {
 
     private static Optional<Address> addressIn(Path file) throws IOException {
         try {
-            return Optional.of(file.toString().endsWith(".key")
-                    ? OldHostKey.parseAny(Files.readString(file, ISO_8859_1)).address()
-                    : Encoding.whole(Files.readAllBytes(file), Encoding::address));
+            return Optional.of(
+                    file.toString().endsWith(".key")
+                            ? OldHostKey.parseAny(Files.readString(file, ISO_8859_1))
+                                    .address()
+                            : Encoding.whole(Files.readAllBytes(file), Encoding::address));
         } catch (Malformed _) {
             return Optional.empty();
         }
@@ -187,7 +204,9 @@ public final class OldFolder {
             while (in.remaining() > 0 && bytes[bytes.length - in.remaining()] != PERMITS);
             return rosters;
         } catch (Malformed e) {
-            throw new Problem(file + " is not a roster of an earlier version: " + e.getMessage() + ".", Encoding.advice(e, "Copy it again."));
+            throw new Problem(
+                    file + " is not a roster of an earlier version: " + e.getMessage() + ".",
+                    Encoding.advice(e, "Copy it again."));
         }
     }
 

@@ -1,32 +1,34 @@
 package org.hollowmere.newsroom.upgrade;
 
-import java.util.ArrayList;
-import org.hollowmere.core.crypto.Crypto;
-import org.hollowmere.store.sql.Database;
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.store.record.Entry;
-import java.nio.file.Files;
-import java.util.HashMap;
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
-import org.hollowmere.core.wire.Id;
-import org.hollowmere.store.disk.Importer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
-import java.util.List;
-import org.hollowmere.core.wire.Malformed;
-import java.util.Map;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.node.sqlite.RowScanner;
-import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.core.wire.WireReader;
-import static java.util.Objects.requireNonNullElse;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * A host's folder of 179b17f6 or earlier: the database {@code host.db}, and a file of chunks for each item in {@code files}.
@@ -63,7 +65,11 @@ public final class OldHostFolder {
         directory = folder.resolve("directory.old");
         imported = folder.resolve("host.db.imported");
         try {
-            Optional<OldRoster> stored = Database.peek(database, VERSION, "SELECT bytes FROM directory WHERE only = 0", row -> OldRoster.read(new WireReader(requireNonNullElse(row.getBytes(1), new byte[0]))));
+            Optional<OldRoster> stored = Database.peek(
+                    database,
+                    VERSION,
+                    "SELECT bytes FROM directory WHERE only = 0",
+                    row -> OldRoster.read(new WireReader(requireNonNullElse(row.getBytes(1), new byte[0]))));
             if (stored.filter(roster -> !roster.newsroom().equals(newsroom)).isPresent()) throw notOurs();
         } catch (Database.Damaged _) {
             // The import takes what is intact.
@@ -73,7 +79,9 @@ public final class OldHostFolder {
     /** The response to {@link OldDirectory}'s request. It is empty until the import is done. */
     public byte[] answer(boolean hasRoster) {
         try {
-            if (isDone) return OldDirectory.response(hasRoster, Files.exists(directory) ? Files.readAllBytes(directory) : new byte[0]);
+            if (isDone)
+                return OldDirectory.response(
+                        hasRoster, Files.exists(directory) ? Files.readAllBytes(directory) : new byte[0]);
         } catch (IOException _) {
             // The caller asks again.
         }
@@ -136,7 +144,8 @@ public final class OldHostFolder {
             if (row.bytes(ID).length != Id.SIZE) return;
             proofs.put(new ItemId(row.bytes(ID)), row.number(PROOF));
             Tombstone tombstone = parse(row.bytes(TOMBSTONE), Tombstone::read).orElse(null);
-            if (tombstone != null && isNamedBy(row, tombstone.item(records.newsroom()))) add(row.number(PROOF), proof -> new NewsroomRecord.Deletion(proof, tombstone));
+            if (tombstone != null && isNamedBy(row, tombstone.item(records.newsroom())))
+                add(row.number(PROOF), proof -> new NewsroomRecord.Deletion(proof, tombstone));
         }
 
         private void onBodyOrDirectory(RowScanner.Row row) throws IOException {
@@ -144,9 +153,12 @@ public final class OldHostFolder {
             Item item = parse(bytes, in -> Item.read(in, records.newsroom())).orElse(null);
             if (item != null) {
                 // Letters and notes are signed. Only an id shows that a manifest is intact.
-                if (item.header().kind() == Item.Kind.FILES && !proofs.containsKey(item.id()) && !isNamedBy(row, item.id())) return;
+                if (item.header().kind() == Item.Kind.FILES
+                        && !proofs.containsKey(item.id())
+                        && !isNamedBy(row, item.id())) return;
                 add(proofs.getOrDefault(item.id(), 0L), proof -> new NewsroomRecord.Mail(proof, item));
-            } else if (parse(bytes, in -> OldDirectory.read(in, records.newsroom())).isPresent()) {
+            } else if (parse(bytes, in -> OldDirectory.read(in, records.newsroom()))
+                    .isPresent()) {
                 // One that its page does not list may be a part of what a stranger has stored.
                 if (row.isListed()) PrivateFiles.replace(directory, bytes);
                 hasOurs = true;
@@ -167,7 +179,8 @@ public final class OldHostFolder {
         private void flush() throws IOException {
             importer.add(batch);
             for (Entry entry : batch) {
-                if (entry.chunks().count() > 0) importer.addChunks(entry.id(), chunks.resolve(Encoding.hex(entry.id())));
+                if (entry.chunks().count() > 0)
+                    importer.addChunks(entry.id(), chunks.resolve(Encoding.hex(entry.id())));
             }
             batch.clear();
         }
@@ -177,7 +190,11 @@ public final class OldHostFolder {
     private static boolean isNamedBy(RowScanner.Row row, ItemId computed) {
         byte[] hash = computed.reveal();
         byte[] stored = row.bytes(ID);
-        return stored.length == hash.length && IntStream.range(0, hash.length).filter(i -> hash[i] == stored[i]).count() >= hash.length / 2;
+        return stored.length == hash.length
+                && IntStream.range(0, hash.length)
+                                .filter(i -> hash[i] == stored[i])
+                                .count()
+                        >= hash.length / 2;
     }
 
     private static <T> Optional<T> parse(byte[] bytes, Encoding.Reader<T> reader) {

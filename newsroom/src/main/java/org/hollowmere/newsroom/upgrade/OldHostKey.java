@@ -1,11 +1,15 @@
 package org.hollowmere.newsroom.upgrade;
 
-import org.hollowmere.store.wire.Encoding;
+import java.util.Locale;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.NewsroomFormat;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.wire.Encoding;
 
 /** A host's key file of 179b17f6 or earlier. The host keeps it, and learns its seat when the migration is published. */
 public final class OldHostKey {

@@ -1,19 +1,20 @@
 package org.hollowmere.newsroom.upgrade;
 
-import org.hollowmere.core.crypto.Address;
-import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
-import java.nio.file.Path;
-import org.hollowmere.node.store.PrivateFiles;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.rpc.RpcTransport;
-import org.hollowmere.store.group.View;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
-import static java.util.Objects.requireNonNull;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.rpc.RpcTransport;
 
 /**
  * What the hosts held before they were upgraded, for the first {@code publish} after {@code migrate}. A copy of the folder
@@ -29,24 +30,38 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole) {
      * @param origin of the founding that is about to be published
      * @param saveAs where the hosts' roster is put, if it is another
      */
-    public static OldHosts collect(RpcTransport network, View seats, long origin, Path saveAs) throws Problem, InterruptedIOException {
-        Map<Address, OldDirectory.Answer> answers = OldDirectory.ask(network, NewsroomId.of(seats.group()), seats.hosts(), seats.formers());
-        List<OldDirectory> stored = answers.values().stream().flatMap(it -> it.stored().stream()).toList();
-        List<WeeklyPrekey> prekeys = stored.stream().flatMap(it -> it.prekeys().stream()).toList();
-        if (answers.values().stream().filter(OldDirectory.Answer::hasRoster).count() > 1) return new OldHosts(prekeys, false);
+    public static OldHosts collect(RpcTransport network, View seats, long origin, Path saveAs)
+            throws Problem, InterruptedIOException {
+        Map<Address, OldDirectory.Answer> answers =
+                OldDirectory.ask(network, NewsroomId.of(seats.group()), seats.hosts(), seats.formers());
+        List<OldDirectory> stored =
+                answers.values().stream().flatMap(it -> it.stored().stream()).toList();
+        List<WeeklyPrekey> prekeys =
+                stored.stream().flatMap(it -> it.prekeys().stream()).toList();
+        if (answers.values().stream().filter(OldDirectory.Answer::hasRoster).count() > 1)
+            return new OldHosts(prekeys, false);
 
         OldDirectory newest = stored.stream()
-                .max(Comparator.<OldDirectory>comparingInt(it -> it.roster().terms().number()).thenComparingInt(it -> it.roster().forks().size()).thenComparingLong(it -> it.roster().mark()))
+                .max(Comparator.<OldDirectory>comparingInt(
+                                it -> it.roster().terms().number())
+                        .thenComparingInt(it -> it.roster().forks().size())
+                        .thenComparingLong(it -> it.roster().mark()))
                 .orElse(null);
         if (newest != null && newest.roster().origin() != origin) throw differs(newest, saveAs);
-        long silent = seats.hosts().stream().filter(host -> !answers.containsKey(host)).count();
+        long silent = seats.hosts().stream()
+                .filter(host -> !answers.containsKey(host))
+                .count();
         if (silent > 0) {
             throw new Problem(
-                    silent + " of the " + seats.hosts().size() + " hosts did not answer, or are still importing their mail, so nothing was published.",
+                    silent + " of the " + seats.hosts().size()
+                            + " hosts did not answer, or are still importing their mail, so nothing was published.",
                     "Upgrade and start every host. If one is gone for good, run `hollowmere newsroom replace-host`, and start the new one.");
         }
         if (newest == null) return new OldHosts(prekeys, false);
-        long lacking = newest.roster().hosts().stream().filter(host -> !answers.containsKey(host) || requireNonNull(answers.get(host)).stored().isEmpty()).count();
+        long lacking = newest.roster().hosts().stream()
+                .filter(host -> !answers.containsKey(host)
+                        || requireNonNull(answers.get(host)).stored().isEmpty())
+                .count();
         return new OldHosts(prekeys, lacking <= 1);
     }
 
@@ -54,10 +69,15 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole) {
         try {
             PrivateFiles.replace(saveAs, theirs.rosterBytes());
         } catch (IOException e) {
-            return Problem.cannot("save the hosts' roster, which is not the one that was migrated, as " + saveAs, e, "Publish from a folder that can be written to.");
+            return Problem.cannot(
+                    "save the hosts' roster, which is not the one that was migrated, as " + saveAs,
+                    e,
+                    "Publish from a folder that can be written to.");
         }
         return new Problem(
-                "The hosts have roster " + theirs.roster().terms().number() + ", which is not the one that was migrated, so nothing was published.",
-                "Another copy of the folder signed it, or this one has changes that were never published. Run `hollowmere newsroom migrate " + saveAs + "`, check the list, and publish again.");
+                "The hosts have roster " + theirs.roster().terms().number()
+                        + ", which is not the one that was migrated, so nothing was published.",
+                "Another copy of the folder signed it, or this one has changes that were never published. Run `hollowmere newsroom migrate "
+                        + saveAs + "`, check the list, and publish again.");
     }
 }

@@ -1,15 +1,11 @@
 package org.hollowmere.newsroom.upgrade;
 
-import org.hollowmere.store.wire.Encoding;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import org.hollowmere.newsroom.format.NewsroomFormat;
-import org.hollowmere.store.wire.Suite;
-
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
@@ -20,8 +16,11 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.NewsroomFormat;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * A roster of versions 2 to 5: one signed list of hosts and journalists, of which the highest number won.

@@ -1,10 +1,9 @@
 package org.hollowmere.newsroom.format;
 
-import java.util.ArrayList;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;

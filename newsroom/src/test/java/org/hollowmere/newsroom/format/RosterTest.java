@@ -1,31 +1,31 @@
 package org.hollowmere.newsroom.format;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import org.hollowmere.store.wire.Encoding;
-import java.util.List;
-import java.util.Random;
-import org.hollowmere.testing.Seeds;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.hollowmere.newsroom.format.Example.DAY;
 import static org.hollowmere.newsroom.format.Example.ada;
 import static org.hollowmere.newsroom.format.Example.ben;
 import static org.hollowmere.newsroom.format.Example.roster;
 import static org.hollowmere.newsroom.format.Example.signed;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import org.hollowmere.newsroom.format.RosterEntry.Dismissal;
 import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.RosterEntry.Hiring;
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.api.Test;
 
 /** Copies of the root key sign on their own, and whoever has seen the same entries agrees. */
 class RosterTest {
     @Test
     void aRemovalOutlastsAHigherRosterThatMissedIt() throws Exception {
         Roster higher = roster(9, ada(), ben());
-        for (Roster merged : List.of(higher.merge(Example.withoutBen()), Example.withoutBen().merge(higher))) {
+        for (Roster merged :
+                List.of(higher.merge(Example.withoutBen()), Example.withoutBen().merge(higher))) {
             assertThat(merged.terms().number()).isEqualTo(9);
             assertThat(merged.terms().journalists()).containsExactly(ada());
             assertThat(merged.dismissed(ben().id())).contains(ben());
@@ -42,7 +42,8 @@ class RosterTest {
             Collections.shuffle(entries, random);
             Roster other = Roster.of(Example.NEWSROOM, entries).orElseThrow();
             assertThat(other.terms()).isEqualTo(first.terms());
-            assertThat(Encoding.whole(Encoding.bytesOf(other::write), Roster::read)).isEqualTo(first);
+            assertThat(Encoding.whole(Encoding.bytesOf(other::write), Roster::read))
+                    .isEqualTo(first);
         }
         assertThat(first.terms().journalists()).hasSize(1);
     }
@@ -51,7 +52,8 @@ class RosterTest {
     void aReplayedRemovalDoesNotUndoALaterHiring() throws Exception {
         var newDesk = new Journalist(JournalistId.of(Example.seed(20)), "Ben");
         Roster rehired = Example.withoutBen().with(signed(new Hiring(0, newDesk)));
-        assertThat(rehired.with(signed(new Dismissal(ben()))).terms().journalists()).containsExactly(ada(), newDesk);
+        assertThat(rehired.with(signed(new Dismissal(ben()))).terms().journalists())
+                .containsExactly(ada(), newDesk);
     }
 
     @Test
@@ -59,12 +61,14 @@ class RosterTest {
         List<RosterEntry> shown = Example.withoutBen().entries().stream()
                 .filter(entry -> !(entry.statement() instanceof Dismissal))
                 .toList();
-        assertThat(Roster.of(Example.NEWSROOM, shown).orElseThrow().terms().journalists()).containsExactly(ada());
+        assertThat(Roster.of(Example.NEWSROOM, shown).orElseThrow().terms().journalists())
+                .containsExactly(ada());
     }
 
     @Test
     void aSecondFoundingBringsNobodyBack() throws Exception {
-        Roster both = roster(1, ada()).with(signed(new Founding("The Courier", 5), new Hiring(5, ada()), new Hiring(5, ben())));
+        Roster both = roster(1, ada())
+                .with(signed(new Founding("The Courier", 5), new Hiring(5, ada()), new Hiring(5, ben())));
         assertThat(both.terms().journalists()).containsExactly(ada());
     }
 

@@ -6,9 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +44,8 @@ class VectorsTest {
         hex(
                 "tombstone of tip",
                 Encoding.bytesOf(SealedLetter.open(tip, Example.ADAS_KEY).tombstone()::write));
-        var mark = FetchMark.sign(Example.NEWSROOM, Example.ADA, tip.id(), tip.header().expires(), Example.DAY);
+        var mark = FetchMark.sign(
+                Example.NEWSROOM, Example.ADA, tip.id(), tip.header().expires(), Example.DAY);
         hex("fetch mark", Encoding.bytesOf(mark::write));
         var credential = Credential.sign(Example.ADA, Example.address(Example.seed(9)), Example.address(Example.HOST));
         hex("credential of Ada", Encoding.bytesOf(credential::write));

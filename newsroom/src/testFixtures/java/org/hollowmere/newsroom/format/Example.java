@@ -1,8 +1,7 @@
 package org.hollowmere.newsroom.format;
 
-import java.util.ArrayList;
-
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -64,7 +63,8 @@ final class Example {
         statements.add(new RosterEntry.Founding("The Courier", 0));
         statements.add(new RosterEntry.Renewal(number, DAY, DAY + 30, 30, List.of()));
         for (Journalist each : journalists) statements.add(new RosterEntry.Hiring(0, each));
-        return Roster.of(NEWSROOM, signed(statements.toArray(RosterEntry.Statement[]::new))).orElseThrow();
+        return Roster.of(NEWSROOM, signed(statements.toArray(RosterEntry.Statement[]::new)))
+                .orElseThrow();
     }
 
     static Roster withoutBen() throws Malformed {

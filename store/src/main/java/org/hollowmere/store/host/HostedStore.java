@@ -5,13 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.rpc.RpcTransport;
@@ -25,11 +24,25 @@ import org.slf4j.LoggerFactory;
 public final class HostedStore {
     private HostedStore() {}
 
+    @FunctionalInterface
+    public interface KeyParser {
+        SeatKey parse(String text) throws Malformed;
+    }
+
+    @FunctionalInterface
+    public interface Opener<H> {
+        H open() throws IOException;
+    }
+
     /** The key must have that {@link SeatKey#purpose}. */
     public static SeatKey readKey(Path file, String purpose) throws Problem {
+        return readKey(file, purpose, SeatKey::parse);
+    }
+
+    public static SeatKey readKey(Path file, String purpose, KeyParser parser) throws Problem {
         String hint = "Copy it again from the group's folder, and let only the router's user read it.";
         try {
-            SeatKey key = SeatKey.parse(Files.readString(file, ISO_8859_1));
+            SeatKey key = parser.parse(Files.readString(file, ISO_8859_1));
             if (key.purpose().equals(purpose)) return key;
             throw new Problem(
                     file + " is the key of a " + key.purpose() + " host, not of a " + purpose + " host.",
@@ -49,27 +62,22 @@ public final class HostedStore {
     public static StoreHost open(
             Path folder, SeatKey key, Policy policy, long quotaBytes, RouterLoop loop, Consumer<RpcTransport> onOnline)
             throws Problem {
-        return open(folder, key, policy, quotaBytes, loop, onOnline, Importer.Migration.NONE, host -> host);
+        return run(folder, key, loop, () -> new StoreHost(folder, key, policy, quotaBytes), (host, network) -> {
+            host.start(network);
+            onOnline.accept(network);
+        });
     }
 
-    /** The same, for a host that has earlier data, and whose {@code service} may answer requests of its own. */
-    public static StoreHost open(
-            Path folder,
-            SeatKey key,
-            Policy policy,
-            long quotaBytes,
-            RouterLoop loop,
-            Consumer<RpcTransport> onOnline,
-            Importer.Migration migration,
-            Function<StoreHost, RpcTransport.Service> service)
+    /** The same, for a service that wraps a {@link StoreHost}. */
+    public static <H extends RpcTransport.Service> H run(
+            Path folder, SeatKey key, RouterLoop loop, Opener<H> opener, BiConsumer<H, RpcTransport> start)
             throws Problem {
         try {
-            var host = new StoreHost(folder, key, policy, quotaBytes, migration);
-            var network = new StreamNetwork(loop, key.seed(), new StreamServer(loop, service.apply(host)));
+            H host = opener.open();
+            var network = new StreamNetwork(loop, key.seed(), new StreamServer(loop, host));
             var _ = network.ready().thenRun(() -> {
                 LoggerFactory.getLogger("store").info("The {} host is online", key.purpose());
-                host.start(network);
-                onOnline.accept(network);
+                start.accept(host, network);
             });
             return host;
         } catch (Database.OtherVersion e) {

@@ -325,7 +325,8 @@ public final class Database implements Closeable {
         return file.resolveSibling(file.getFileName() + ".scratch-for-salvage");
     }
 
-    private static void erase(Path leftover) throws IOException {
+    /** Overwrites a file that is closed, unless it has another name, and removes it. */
+    public static void erase(Path leftover) throws IOException {
         if (Files.notExists(leftover)) return;
         try {
             Interrupts.deferDuring(() -> {
