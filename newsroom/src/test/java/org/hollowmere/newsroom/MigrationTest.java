@@ -1,5 +1,8 @@
 package org.hollowmere.newsroom;
 
+import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -266,18 +269,16 @@ class MigrationTest {
 
     @Test
     void rostersAndHostKeysOfEveryVersionAreRead() throws Exception {
-        var vectors = new Properties();
-        try (var in = Files.newInputStream(DATA.resolve("vectors.txt"))) {
-            vectors.load(in);
-        }
-        Invitation invitation = Invitation.parse(vectors.getProperty("invitation"));
+        var vectors = new HashMap<String, String>();
+        for (String line : Files.readAllLines(DATA.resolve("vectors.txt"))) vectors.put(line.substring(0, line.indexOf(" = ")), line.substring(line.indexOf(" = ") + 3));
+Invitation invitation = Invitation.parse(requireNonNull(vectors.get("invitation")));
         Address third =
-                OldHostKey.parseAny(vectors.getProperty("key of host 3")).address();
-        assertThat(OldHostKey.parseAny(vectors.getProperty("key of host 1")).address())
+                OldHostKey.parseAny(requireNonNull(vectors.get("key of host 3"))).address();
+        assertThat(OldHostKey.parseAny(requireNonNull(vectors.get("key of host 1"))).address())
                 .isEqualTo(invitation.hosts().getFirst());
         var versions = new ArrayList<Byte>();
         for (String name : List.of("roster", "roster 2", "roster 5")) {
-            byte[] bytes = HexFormat.of().parseHex(vectors.getProperty(name));
+            byte[] bytes = HexFormat.of().parseHex(requireNonNull(vectors.get(name)));
             OldRoster roster = Encoding.whole(bytes, OldRoster::read);
             versions.add(bytes[0]);
             assertThat(roster.terms().journalists()).map(Journalist::name).containsExactly("Ada", "Ben");

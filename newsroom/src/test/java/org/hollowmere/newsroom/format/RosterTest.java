@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.format;
 
+import org.hollowmere.core.wire.WireReader;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.newsroom.format.Example.DAY;
 import static org.hollowmere.newsroom.format.Example.ada;
@@ -42,7 +44,7 @@ class RosterTest {
             Collections.shuffle(entries, random);
             Roster other = Roster.of(Example.NEWSROOM, entries).orElseThrow();
             assertThat(other.terms()).isEqualTo(first.terms());
-            assertThat(Encoding.whole(Encoding.bytesOf(other::write), Roster::read))
+            assertThat(Roster.read(new WireReader(Encoding.bytesOf(other::write))))
                     .isEqualTo(first);
         }
         assertThat(first.terms().journalists()).hasSize(1);

@@ -47,7 +47,7 @@ class VectorsTest {
         var mark = FetchMark.sign(
                 Example.NEWSROOM, Example.ADA, tip.id(), tip.header().expires(), Example.DAY);
         hex("fetch mark", Encoding.bytesOf(mark::write));
-        var credential = Credential.sign(Example.ADA, Example.address(Example.seed(9)), Example.address(Example.HOST));
+        var credential = Credential.sign(Example.ADA, Example.address(Example.seed(9)), Example.NEWSROOM);
         hex("credential of Ada", Encoding.bytesOf(credential::write));
         long nonce = 0;
         while (ProofOfWork.effort(tip.id(), nonce) < ProofOfWork.baseEffort(tip)) nonce++;
