@@ -49,7 +49,7 @@ class HostFaultsTest {
             Files.createDirectories(file.resolve("cannot/be/erased"));
             newsroom.network.daysAhead = 32;
             Polling.await(
-                    "a warning", () -> newsroom.host(1).warnings().toString().contains("cannot erase"));
+                    "a warning", () -> newsroom.host(1).warnings().toString().contains("may still be on its disk"));
             assertThat(newsroom.host(1).warnings()).anyMatch(warning -> warning.contains("roster is out of date"));
         }
     }

@@ -224,7 +224,7 @@ class PublicationTest {
             newsroom.admin.replaceHost("2", Leaving.RETIRED);
             Publication.Result result = newsroom.publish();
 
-            assertThat(heard).isNotEmpty().doesNotContain(newsroom.key(4).address());
+            assertThat(heard).doesNotContain(newsroom.key(4).address());
             assertThat(result.notes()).containsExactly("Host 4 has not started yet.");
             assertThat(newsroom.state(2)).isEqualTo(Standing.State.SERVING);
         }

@@ -150,8 +150,11 @@ class SpareFolderTest {
             newsroom.publish();
             spare.removeJournalist("Ben");
 
-            assertThatThrownBy(() -> publish(newsroom, spare)).hasMessageContaining("remove them again");
- reopen(newsroom, root).removeJournalist("Ben");
+            assertThat(publish(newsroom, spare).notes())
+                    .singleElement()
+                    .asString()
+                    .contains("remove them again");
+            reopen(newsroom, root).removeJournalist("Ben");
             publish(newsroom, spare);
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
         }

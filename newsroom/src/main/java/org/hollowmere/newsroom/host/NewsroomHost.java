@@ -97,18 +97,21 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private void watch(RpcTransport network) {
         Timeouts timeouts = network.timeouts();
         Object swept = "";
+        boolean sweepFailed = false;
         try {
             while (!closed) {
                 long began = Platform.current().nanoTime();
                 try {
                     Today today = network.today();
                     var health = store.status();
-                    warnings.update(store, health, policy, today);
+                    warnings.update(store, health, policy, today, sweepFailed);
                     Map<Integer, Integer> unfetched = policy.unfetched().count(store);
                     // What is kept past its date depends on just these, and the store asks only once an hour.
                     Object grounds = List.of(today.earliest(), health.state(), unfetched, health.percentFull());
                     status = Optional.of(describe(health.percentFull(), unfetched, today));
+                    sweepFailed = true;
                     if (!grounds.equals(swept)) store.expire();
+                    sweepFailed = false;
                     swept = grounds;
                 } catch (IOException e) {
                     LOG.debug("Cannot check the newsroom host: {}", e.getMessage());

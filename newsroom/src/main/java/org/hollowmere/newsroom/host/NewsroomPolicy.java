@@ -71,6 +71,11 @@ public final class NewsroomPolicy implements Policy {
     }
 
     @Override
+    public Optional<Entry> mend(Entry damaged) {
+        return Optional.of(records.entryOf(records.withBaseEffort(records.open(damaged))));
+    }
+
+    @Override
     public Admission admit(Entry entry, byte[] credential, Today today) {
         NewsroomRecord record = records.open(entry);
         heedDismissal(record);

@@ -36,7 +36,7 @@ final class OperatorWarnings {
         current = List.copyOf(warnings);
     }
 
-    void update(StoreHost host, HostStatus status, NewsroomPolicy policy, Today today) {
+    void update(StoreHost host, HostStatus status, NewsroomPolicy policy, Today today, boolean sweepFailed) {
         if (host.standing().view().runs().isEmpty()) {
             boolean isFailing = status.warnings().contains(HostStatus.Warning.FAILING);
             show(List.of(isFailing ? describe(HostStatus.Warning.FAILING) : NO_SEAT));
@@ -44,6 +44,7 @@ final class OperatorWarnings {
         }
         var now = new ArrayList<String>();
         status.warnings().forEach(warning -> now.add(describe(warning)));
+        if (sweepFailed) now.add("The newsroom host cannot erase mail that has expired. Check its disk.");
         if (policy.prices().takeRefusedForSpace())
             now.add("The newsroom host has refused mail for lack of space." + MAKE_ROOM);
         policy.roster().filter(_ -> status.state() != Standing.State.OUSTED).ifPresent(roster -> {

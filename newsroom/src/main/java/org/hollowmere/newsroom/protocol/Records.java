@@ -87,6 +87,19 @@ public record Records(NewsroomId newsroom) implements Format {
         };
     }
 
+    /** For a host whose disk may have damaged a proof, since no other host copies a record without one. */
+    public NewsroomRecord withBaseEffort(NewsroomRecord record) {
+        NewsroomRecord tried = record;
+        for (long proof = 0; paid(tried) < 1; proof++) {
+            tried = switch (record) {
+                case NewsroomRecord.Mail mail -> new NewsroomRecord.Mail(proof, mail.item());
+                case NewsroomRecord.Deletion deletion -> new NewsroomRecord.Deletion(proof, deletion.tombstone());
+                default -> throw new AssertionError("it needs no proof");
+            };
+        }
+        return tried;
+    }
+
     @Override
     public Entry verify(byte[] bytes) throws Malformed {
         NewsroomRecord record = NewsroomRecord.parse(bytes, newsroom);

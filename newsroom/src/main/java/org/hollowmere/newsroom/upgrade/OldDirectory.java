@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -39,19 +38,17 @@ public record OldDirectory(OldRoster roster, byte[] rosterBytes, List<WeeklyPrek
         return request.length == 1 && request[0] == TYPE;
     }
 
-    /** Of those hosts that answer. It waits for a minute at most, and only until the {@code needed} ones have. */
-    public static Map<Address, Answer> ask(
-            RpcTransport network, NewsroomId newsroom, List<Address> needed, List<Address> others)
+    /** Of those hosts that answer. It waits for a minute at most, and no longer once two have a roster. */
+    public static Map<Address, Answer> ask(RpcTransport network, NewsroomId newsroom, List<Address> hosts)
             throws InterruptedIOException {
         var answers = new LinkedHashMap<Address, Answer>();
         Timeouts timeouts = network.timeouts();
         for (long began = Platform.current().nanoTime();
-                !answers.keySet().containsAll(needed) && !Futures.hasPassed(timeouts.response(), began); ) {
+                !answers.keySet().containsAll(hosts) && !Futures.hasPassed(timeouts.response(), began); ) {
             var calls = new LinkedHashMap<Address, CompletableFuture<byte[]>>();
             var channels = new ArrayList<RpcTransport.Channel>();
-            for (Address host : Stream.concat(needed.stream(), others.stream())
-                    .filter(it -> !answers.containsKey(it))
-                    .toList()) {
+            for (Address host :
+                    hosts.stream().filter(it -> !answers.containsKey(it)).toList()) {
                 channels.add(network.connect(host));
                 calls.put(host, channels.getLast().call(new byte[] {TYPE}));
             }

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Id;
@@ -145,7 +144,7 @@ public final class OldHostFolder {
             proofs.put(new ItemId(row.bytes(ID)), row.number(PROOF));
             Tombstone tombstone = parse(row.bytes(TOMBSTONE), Tombstone::read).orElse(null);
             if (tombstone != null && isNamedBy(row, tombstone.item(records.newsroom())))
-                add(row.number(PROOF), proof -> new NewsroomRecord.Deletion(proof, tombstone));
+                add(new NewsroomRecord.Deletion(row.number(PROOF), tombstone));
         }
 
         private void onBodyOrDirectory(RowScanner.Row row) throws IOException {
@@ -156,7 +155,7 @@ public final class OldHostFolder {
                 if (item.header().kind() == Item.Kind.FILES
                         && !proofs.containsKey(item.id())
                         && !isNamedBy(row, item.id())) return;
-                add(proofs.getOrDefault(item.id(), 0L), proof -> new NewsroomRecord.Mail(proof, item));
+                add(new NewsroomRecord.Mail(proofs.getOrDefault(item.id(), 0L), item));
             } else if (parse(bytes, in -> OldDirectory.read(in, records.newsroom()))
                     .isPresent()) {
                 // One that its page does not list may be a part of what a stranger has stored.
@@ -167,12 +166,9 @@ public final class OldHostFolder {
             }
         }
 
-        /** A proof that the disk has damaged is solved again, since other hosts copy nothing without one. */
-        private void add(long stored, LongFunction<NewsroomRecord> withProof) throws IOException {
-            NewsroomRecord record = withProof.apply(stored);
-            for (long proof = 0; records.paid(record) < 1; proof++) record = withProof.apply(proof);
+        private void add(NewsroomRecord record) throws IOException {
             hasOurs = true;
-            batch.add(records.entryOf(record));
+            batch.add(records.entryOf(records.withBaseEffort(record)));
             if (batch.size() == BATCH) flush();
         }
 

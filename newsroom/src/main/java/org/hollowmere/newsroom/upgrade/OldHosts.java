@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
@@ -32,8 +33,10 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole) {
      */
     public static OldHosts collect(RpcTransport network, View seats, long origin, Path saveAs)
             throws Problem, InterruptedIOException {
-        Map<Address, OldDirectory.Answer> answers =
-                OldDirectory.ask(network, NewsroomId.of(seats.group()), seats.hosts(), seats.formers());
+        Map<Address, OldDirectory.Answer> answers = OldDirectory.ask(
+                network,
+                NewsroomId.of(seats.group()),
+                Stream.concat(seats.hosts().stream(), seats.formers().stream()).toList());
         List<OldDirectory> stored =
                 answers.values().stream().flatMap(it -> it.stored().stream()).toList();
         List<WeeklyPrekey> prekeys =

@@ -36,10 +36,15 @@ public final class Bulk {
     /** A crash can leave a file without its row, and a partial restore a row without all of its file. */
     static void reconcile(RecordTable table, ChunkFiles files) throws IOException {
         List<RecordId> ids = table.bulk(new byte[0], false, Integer.MAX_VALUE);
-        files.deleteAllBut(ids);
+        table.eraseFiles(() -> files.deleteAllBut(ids));
         for (RecordId id : ids) {
             RecordTable.Progress claimed = table.progress(id);
-            long length = files.length(id);
+            long length;
+            try {
+                length = files.length(id);
+            } catch (IOException _) {
+                continue; // That shows no loss. The file is read back later.
+            }
             // A salvage leaves the files, and no counts.
             if (length >= claimed.bytes() && (length == 0 || claimed.count() > 0)) continue;
             recount(table, files, table.get(id).orElseThrow(() -> new Database.Damaged("an index names no row")));

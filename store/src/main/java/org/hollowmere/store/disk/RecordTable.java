@@ -21,6 +21,7 @@ import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.sql.Database;
+import org.slf4j.LoggerFactory;
 
 /**
  * The records of one disk, in SQLite. Nothing is erased or vouched for on the word of an index or a row that has not just
@@ -78,6 +79,7 @@ final class RecordTable implements Holdings, Closeable {
     private long free;
 
     private long journalBytes;
+    private boolean hasUnerasedFiles;
 
     RecordTable(Database database, Format format, ChunkFiles files, long reserve) {
         this.database = database;
@@ -124,7 +126,7 @@ final class RecordTable implements Holdings, Closeable {
             undo.forEach(Runnable::run);
             throw e;
         }
-        for (RecordId id : unwantedFiles) files.delete(id);
+        for (RecordId id : unwantedFiles) eraseFiles(() -> files.delete(id));
         measureDisk();
     }
 
@@ -137,6 +139,9 @@ final class RecordTable implements Holdings, Closeable {
     void put(Entry entry) throws IOException {
         Optional<Row> old = row(entry.id());
         if (old.isPresent()) erase(old.get());
+        // Damage may have taken a record's row, and left the count of chunks that are gone.
+        if (entry.chunks().count() > 0 && progress(entry.id()).count > 0)
+            database.update("DELETE FROM chunks WHERE id = ?", entry.id());
         Row.of(++position, entry).insertInto(database);
         count(entry.account(), 1, entry.size());
         free -= entry.bytes().length;
@@ -264,8 +269,18 @@ final class RecordTable implements Holdings, Closeable {
         return Map.copyOf(accounts);
     }
 
+    /** A file that will not go keeps nothing else from working. The next opening tries again. */
+    void eraseFiles(Database.Changes erasure) {
+        try {
+            erasure.make();
+        } catch (IOException e) {
+            LoggerFactory.getLogger("store").warn("Cannot erase a file: {}", e.getMessage());
+            hasUnerasedFiles = true;
+        }
+    }
+
     boolean mayHoldDeletedRows() {
-        return database.mayHoldDeletedRows();
+        return hasUnerasedFiles || database.mayHoldDeletedRows();
     }
 
     void measureDisk() throws IOException {

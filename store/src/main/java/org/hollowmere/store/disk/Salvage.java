@@ -3,6 +3,8 @@ package org.hollowmere.store.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.store.platform.Platform;
@@ -14,6 +16,7 @@ import org.hollowmere.store.wire.Encoding;
 final class Salvage {
     // The columns of `records` and `label` in RecordTable.SCHEMA.
 
+    private static final int ID = 1;
     private static final int CHECKSUM = 10;
     private static final int BYTES = 11;
     private static final int LABEL = 1;
@@ -58,17 +61,24 @@ final class Salvage {
     /** Not all of a record need be signed, so its checksum must agree too, but for one bit, which may be what has flipped. */
     private void onRecord(RowScanner.Row row) throws IOException {
         byte[] bytes = row.bytes(BYTES);
-        if (bytes.length == 0 || Integer.bitCount((int) (row.number(CHECKSUM) ^ Row.crc(bytes))) > 1) return;
+        if (bytes.length == 0) return;
+        boolean isIntact = Integer.bitCount((int) (row.number(CHECKSUM) ^ Row.crc(bytes))) <= 1;
         Entry entry;
         try {
             entry = policy.verify(bytes);
 
         } catch (Malformed e) {
+            if (!isIntact) return;
             if (row.isListed() && Encoding.isOtherVersion(e)) throw new Database.OtherVersion();
             hasForeignRecords = true;
             return;
         }
-
+        if (!isIntact) {
+            Optional<Entry> mended =
+                    Arrays.equals(row.bytes(ID), entry.id().reveal()) ? policy.mend(entry) : Optional.empty();
+            if (mended.isEmpty()) return;
+            entry = mended.get();
+        }
         isOurs = true;
         if (fresh.number("SELECT count(*) FROM records WHERE id = ? AND version >= ?", entry.id(), entry.version()) > 0)
             return;
