@@ -57,7 +57,7 @@ final class Answers {
             for (int tries = 0; tries < 2; tries++) {
                 Standing before = host.standing();
                 Response response = answer(caller, envelope.request(), before);
-                Standing after = host.standing();
+                Standing after = host.standingFor(caller);
                 if (before.view().equals(after.view()) && before.state() == after.state())
                     return new Response.Envelope(after, response);
             }
@@ -75,7 +75,7 @@ final class Answers {
     private Response answer(Address caller, Request request, Standing standing) throws IOException, Malformed {
         boolean isPeer = standing.view().runOf(caller).isPresent();
         if (request instanceof Request.Hello(boolean news)) {
-            if (news && isPeer) host.onNewsFrom(caller);
+            if (isPeer ? news : standing.view().formers().contains(caller)) host.onNewsFrom(caller);
             return new Response.Done();
         }
         if (request instanceof Request.GetStatus(byte[] warrant)) {

@@ -51,8 +51,6 @@ final class Copier implements AutoCloseable {
     /** For records that the policy has come to keep, or that there was no room for. */
     private static final Duration COMPARE_AGAIN = Duration.ofHours(6);
 
-    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
-
     /** Requests for records that wait at once. */
     private static final int WINDOW = 4;
 
@@ -70,7 +68,7 @@ final class Copier implements AutoCloseable {
     private final AtomicBoolean hasNews = new AtomicBoolean(true);
     private Place copied = Place.START;
     private long comparedAt;
-    private volatile boolean isDrained;
+
     private volatile boolean closed;
 
     /** @param run this host's. Without one, it only exchanges views. */
@@ -117,7 +115,7 @@ final class Copier implements AutoCloseable {
     private void repeat() {
         Duration pause = timeouts.retry();
         try {
-            for (Duration wait = Duration.ZERO; !closed && !(isDrained && chunks.hasAll()); ) {
+            for (Duration wait = Duration.ZERO; !closed; ) {
                 due.await(wait);
                 try {
                     boolean isAwaited = copy();
@@ -130,11 +128,13 @@ final class Copier implements AutoCloseable {
                 } catch (IOException e) {
                     LOG.debug("Cannot copy between hosts: {}", e.getMessage());
                     Platform.current().sleep(timeouts.retry());
+                    // A former holder may come back from a backup at any time, and must then learn that it was
+                    // replaced.
                     boolean isNeeded =
                             run.isPresent() && host.seat.view().runOf(address).isPresent();
                     wait = pause = Collections.min(List.of(
                             pause.multipliedBy(2),
-                            isNeeded ? timeouts.straggler().dividedBy(2) : LONGEST_PAUSE));
+                            isNeeded ? timeouts.straggler().dividedBy(2) : timeouts.response()));
                 }
             }
         } catch (InterruptedException _) {
@@ -154,7 +154,7 @@ final class Copier implements AutoCloseable {
         if (copied.equals(Place.START) || Futures.hasPassed(COMPARE_AGAIN, comparedAt)) compare();
         Standing standing = follow();
         peer.onCopiedAll();
-        isDrained = host.seat.view().runOf(address).isEmpty() && standing.state() == Standing.State.OUSTED;
+
         chunks.wake();
         if (isAwaited) host.seat.onCopied(run.get(), round, address, standing, host.network.now());
         return isAwaited;

@@ -177,6 +177,22 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         return isMigrated;
     }
 
+    /** A former holder is switched off on this word, so to it "all chunks" includes its own, however silent it has been. */
+    Standing standingFor(Address caller) {
+        Standing own = standing();
+        if (!own.view().formers().contains(caller)) return own;
+        boolean isDrained = copiers.entrySet().stream()
+                .anyMatch(each ->
+                        each.getKey().peer.equals(caller) && each.getValue().hasAllChunks());
+        return new Standing(
+                own.view(),
+                own.state(),
+                own.unbrokenSince(),
+                own.founding(),
+                own.hasAllChunks() && isDrained,
+                own.percentFull());
+    }
+
     void onNewsFrom(Address peer) {
         copiers.forEach((pairing, copier) -> {
             if (pairing.peer.equals(peer)) copier.wake();
