@@ -36,7 +36,7 @@ class ClientRouterTest {
 
     ClientRouterTest(@TempDir Path root) throws Exception {
         this.root = root;
-        try (var newsroom = new FakeNewsroom(root, 1)) {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
             invitation = newsroom.invitation;
         }
     }

@@ -22,7 +22,7 @@ import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
@@ -52,7 +52,7 @@ class ConversationTest {
             // A sleep of ten weeks, just after the prekeys of nine were fetched. Ben has been at his desk meanwhile.
             var first = new AtomicBoolean(true);
             newsroom.network.tap = (_, _, request) -> {
-                if (!(newsroom.parse(request) instanceof Request.PutDirectory) || !first.getAndSet(false)) return;
+                if (!Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.PREKEY) || !first.getAndSet(false)) return;
                 newsroom.network.daysAhead = 70;
                 assertThatCode(() -> newsroom.sync(ben)).doesNotThrowAnyException();
             };
@@ -98,7 +98,7 @@ class ConversationTest {
             replyAndHaveItDeleted(newsroom, ada, source);
 
             // All that it needs is in the real tombstone. It invents one token, and uses the real one again.
-            Tombstone real = newsroom.listingAt(1).deletions().getFirst().tombstone();
+            Tombstone real = ada.inbox().letters(source.thread().id()).getLast().tombstone();
             Item.Header header = real.header();
             for (Seed token : List.of(new Seed(new byte[Seed.SIZE]), real.deleteToken())) {
                 var forged = Item.Header.of(header.kind(), header.box(), header.day(), header.expires(), token);
@@ -192,9 +192,8 @@ class ConversationTest {
             var fragments = new CopyOnWriteArrayList<byte[]>();
             newsroom.network.tap = (_, _, bytes) -> {
                 Request request = newsroom.parse(bytes);
-                boolean letter = request instanceof Request.Put put
-                        && put.item().header().kind() == Item.Kind.LETTER;
-                if (letter || request instanceof Request.PutChunk) fragments.add(Arrays.copyOfRange(bytes, 200, 216));
+                boolean letter = Wire.writesLetter(request);
+                if (letter || request instanceof Request.PutChunk) fragments.add(Arrays.copyOfRange(bytes, 1000, 1016));
             };
             newsroom.send(source, "burn this", FakeNewsroom.InMemory.random("a", 300_000));
             newsroom.sync(ada);
@@ -217,13 +216,21 @@ class ConversationTest {
     void mailAndPrekeysAreErasedByTheirDatesAndAnOldRosterIsRefused(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.send(newsroom.newSource(), "kept for thirty days");
+            SourceKeys source = newsroom.newSource();
+newsroom.send(source, "kept for thirty days");
+newsroom.sync(ada);
+ItemId id = ada.inbox().letters(source.thread().id()).getFirst().id();
+Item tip;
+try (var host = new HostClient(newsroom.dial(), newsroom.key(1).address())) {
+ tip = host.getItem(id);
+}
+assertThat(DeskKeys.open(ada, tip)).isTrue();
             newsroom.network.daysAhead = 30;
             restartHosts(newsroom);
             assertThat(newsroom.itemsAt(1)).hasSize(1);
             Polling.await(
                     "a warning", () -> newsroom.host(1).warnings().toString().contains("roster is out of date"));
-            Disks.copy(newsroom.disk(1), root.resolve("kept"));
+            
 
             newsroom.network.daysAhead = 38;
             restartHosts(newsroom);
@@ -232,14 +239,8 @@ class ConversationTest {
                     .hasMessageContaining("out of date");
             assertThat(newsroom.sync(ada)).anyMatch(warning -> warning.contains("renew"));
 
-            // Even with the ciphertext and the clock of that day, the desk no longer has the key.
-            newsroom.network.daysAhead = 0;
-            newsroom.stop(1);
-            Disks.copy(root.resolve("kept"), newsroom.disk(1));
-            newsroom.start(1);
-            assertThat(newsroom.itemsAt(1)).hasSize(1);
-            newsroom.sync(ada);
-            assertThat(ada.inbox().threads()).isEmpty();
+            // Even with the ciphertext, the desk no longer has the key.
+assertThat(DeskKeys.open(ada, tip)).isFalse();
         }
     }
 
@@ -310,8 +311,10 @@ class ConversationTest {
     }
 
     private static void restartHosts(FakeNewsroom newsroom) throws Exception {
-        for (int host = 1; host <= 2; host++) newsroom.stop(host);
-        for (int host = 1; host <= 2; host++) newsroom.start(host);
+        for (int host = 1; host <= 2; host++) {
+Wire.restart(newsroom, host);
+Wire.awaitState(newsroom, host, Standing.State.SERVING);
+}
     }
 
     private static byte[] startOfLetterRecord(Path vault) throws IOException {

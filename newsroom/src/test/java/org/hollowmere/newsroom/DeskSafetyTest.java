@@ -33,8 +33,8 @@ import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
@@ -169,8 +169,8 @@ class DeskSafetyTest {
             var stolen = new DecryptionKey(Seed.generate(new SecureRandom()));
             var prekey = WeeklyPrekey.sign(
                     hosts.newsroom(), ada.profile().key(), Days.week(Days.of(hosts.now())), 1, stolen.publicKey());
-            var directory = new KeyDirectory(newsroom.admin.roster(), List.of(prekey));
-            hosts.askAll(host -> host.ask(new Request.PutDirectory(directory)));
+            RosterEntry hiring = newsroom.admin.roster().hiringOf(prekey.journalist()).orElseThrow();
+hosts.write(List.of(new NewsroomRecord.Prekey(hiring, prekey)));
             newsroom.send(newsroom.newSource(), "for the thief");
             newsroom.sync(ada);
             ada.close();
@@ -430,7 +430,7 @@ class DeskSafetyTest {
             assertThat(ada.inbox().threads().getFirst().labels().draft()).isEqualTo("Meet me");
 
             newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.Put) ada.close();
+                if (Wire.writesMail(newsroom.parse(request))) ada.close();
             };
             newsroom.connect(ada).reply(thread, "Meet me");
             try (JournalistStore reopened = newsroom.unlock(root.resolve("Ada"))) {
@@ -495,7 +495,7 @@ class DeskSafetyTest {
             newsroom.send(source, "tip");
             newsroom.sync(ada);
             newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.Put) throw new IOException("cut");
+                if (Wire.writesMail(newsroom.parse(request))) throw new IOException("cut");
             };
             assertThat(newsroom.connect(ada).reply(thread, "kept")).isZero();
 
@@ -516,7 +516,7 @@ class DeskSafetyTest {
             newsroom.send(source, "tip");
             newsroom.sync(ada);
             newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.Put) ada.close();
+                if (Wire.writesMail(newsroom.parse(request))) ada.close();
             };
             assertThat(newsroom.connect(ada).reply(source.thread().id(), "once"))
                     .isEqualTo(2);
@@ -536,16 +536,15 @@ class DeskSafetyTest {
             ThreadId thread = source.thread().id();
             newsroom.send(source, "tip");
             newsroom.sync(ada);
-            var lost = new Response.Refused(Response.Refusal.FULL);
-            for (int host = 1; host <= 2; host++)
-                newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? lost : honest);
+            
+            Wire.tamperWithAll(newsroom, (request, honest) -> Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
             assertThat(newsroom.connect(ada).reply(thread, "arrived")).isZero();
             newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.Put) throw new IOException("cut");
+                if (Wire.writesMail(newsroom.parse(request))) throw new IOException("cut");
             };
             assertThat(newsroom.connect(ada).reply(thread, "kept")).isZero();
             newsroom.network.tap = (_, _, _) -> {};
-            for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+            Wire.stopTampering(newsroom);
             newsroom.awaitCaughtUp();
 
             newsroom.admin.removeJournalist(ben.profile().name());
@@ -569,7 +568,7 @@ class DeskSafetyTest {
                         + " BEGIN SELECT RAISE(ABORT, 'no room'); END");
             }
             newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.Put) throw new IOException("cut");
+                if (Wire.writesMail(newsroom.parse(request))) throw new IOException("cut");
             };
             assertThatThrownBy(() -> newsroom.connect(ada).reply(thread, "once"))
                     .hasMessageContainingAll("no room", Text.of("problem_reply_in_doubt_hint"));
@@ -586,20 +585,18 @@ class DeskSafetyTest {
 
     @Test
     void filesThatNoHostHasAreOnceSaidToBeLost(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip", FakeNewsroom.InMemory.random("ledger", 1000));
             HostSync sync = newsroom.connect(ada);
             sync.sync();
-            BiFunction<Request, Response, Response> lost = (request, honest) ->
-                    request instanceof Request.GetProgress ? new Response.Refused(Response.Refusal.NOT_HELD) : honest;
-            newsroom.tamper(1, lost);
-            newsroom.stop(2);
+            BiFunction<Request, Response, Response> lost = (_, honest) -> Wire.holdings(honest, held -> Holding.absent(held.id()));
+            Wire.tamperWithAll(newsroom, lost);
+newsroom.cutOff(2);
             assertThat(sync.download(Upload.ProgressListener.NONE)).containsExactly(Text.of("warning_files_missing"));
 
-            newsroom.start(2);
-            newsroom.tamper(2, lost);
+            Wire.heal(newsroom);
             assertThat(sync.download(Upload.ProgressListener.NONE))
                     .containsExactly(Text.of(
                             "warning_files_lost", 1, source.thread().id().name()));
@@ -652,9 +649,8 @@ class DeskSafetyTest {
     void aJournalistWhoIsRemovedDuringACheckIsNotToldThatTheHostsCannotBeReached(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            var refused = new Response.Refused(Response.Refusal.NOT_ALLOWED);
-            for (int host = 1; host <= 2; host++)
-                newsroom.tamper(host, (request, honest) -> request instanceof Request.ListLetters ? refused : honest);
+            var refused = Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
+            Wire.tamperWithAll(newsroom, (request, honest) -> Wire.listsLetters(request) ? refused : honest);
             assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_not_admitted"));
         }
     }

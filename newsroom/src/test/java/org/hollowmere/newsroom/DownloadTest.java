@@ -13,7 +13,7 @@ import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.rpc.Timeouts;
 import org.junit.jupiter.api.Tag;

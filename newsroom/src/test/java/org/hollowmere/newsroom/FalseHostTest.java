@@ -20,8 +20,8 @@ import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Deletion;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.store.platform.Days;
 import org.junit.jupiter.api.Tag;
@@ -38,8 +38,9 @@ class FalseHostTest {
     void aHostRefusesVersion2InAWayThatItCanRead(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             byte[] getDirectory = {2, 1, 0, 0, 0, 0, 0};
-            assertThat(newsroom.host(1).answer(newsroom.network.join().address(), getDirectory))
-                    .containsExactly(2, 2, Response.Refusal.NOT_ALLOWED.ordinal());
+
+            // Every version reads the first byte, and then says that the hosts run another.
+            assertThat(newsroom.host(1).answer(newsroom.network.join().address(), getDirectory)).startsWith(Request.VERSION);
         }
     }
 
@@ -55,24 +56,24 @@ class FalseHostTest {
     @Test
     void aRemovedJournalistReadsAndErasesATipThatNoDeskHasFetched(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2);
-                HostClient host = asHost2(newsroom)) {
+                HostChannel host = asHost2(newsroom)) {
             JournalistStore ada = newsroom.hire("Ada");
             Seed mallory = Seed.generate(random);
             var prekey = new DecryptionKey(Seed.generate(random));
             newsroom.admin.addJournalist(new Journalist(JournalistId.of(mallory), "Mallory"));
             int week = Days.week(Days.of(newsroom.network.now()));
             var signed = WeeklyPrekey.sign(newsroom.invitation.newsroom(), mallory, week, 0, prekey.publicKey());
-            var directory = new Request.PutDirectory(new KeyDirectory(newsroom.admin.roster(), List.of(signed)));
-            newsroom.dial().askAll(each -> each.ask(directory));
+            newsroom.publish();
+newsroom.dial().write(List.of(new NewsroomRecord.Prekey(newsroom.admin.roster().hiringOf(signed.journalist()).orElseThrow(), signed)));
             assertThat(newsroom.send(newsroom.newSource(), "Mallory is the leak"))
                     .isEqualTo(2);
             newsroom.admin.removeJournalist("Mallory");
             newsroom.publish();
 
-            var credential = Credential.sign(mallory, newsroom.key(2).address(), host.address());
-            assertThat(host.ask(new Request.ListLetters(Cursor.START, credential)))
-                    .isEqualTo(new Response.Refused(Response.Refusal.NOT_ALLOWED));
-            SealedLetter.Opened opened = SealedLetter.open(firstItem(host), prekey);
+            var credential = Credential.sign(mallory, newsroom.key(2).address(), newsroom.invitation.newsroom());
+var list = new Request.ListLog(Encoding.bytesOf(credential::write), Records.letters(), Place.START);
+assertThatThrownBy(() -> host.ask(list, Response.Listing.class)).hasMessage("not_allowed");
+            SealedLetter.Opened opened = SealedLetter.open(firstLetter(newsroom, host), prekey);
             assertThat(opened.letter().text()).isEqualTo("Mallory is the leak");
             assertThat(newsroom.dial().delete(opened.tombstone())).isTrue();
 
@@ -84,38 +85,34 @@ class FalseHostTest {
     @Test
     void aStrangerListsAndFetchesButChangesNothing(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2);
-                HostClient host = asHost2(newsroom)) {
+                HostChannel host = asHost2(newsroom)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "a tip");
-            Item tip = firstItem(host);
-            var bad = new Response.Refused(Response.Refusal.BAD_REQUEST);
+            Item tip = firstLetter(newsroom, host);
             Seed own = Seed.generate(random);
-
-            Tombstone guessed = tip.tombstone(own);
-            assertThat(host.ask(new Request.Delete(new Deletion(0, guessed)))).isEqualTo(bad);
-            var roster = Roster.sign(own, newsroom.admin.roster().terms());
-            assertThat(host.ask(new Request.PutDirectory(new KeyDirectory(roster, List.of()))))
-                    .isEqualTo(bad);
-            var credential = Credential.sign(own, newsroom.key(2).address(), host.address());
-            assertThat(host.ask(new Request.Acknowledge(Cursor.START, credential, List.of())))
-                    .isEqualTo(new Response.Refused(Response.Refusal.NOT_ALLOWED));
-            assertThat(host.ask(new Request.Changed())).isEqualTo(new Response.Done());
+RosterEntry hiring = RosterEntry.sign(own, new RosterEntry.Hiring(0, new Journalist(JournalistId.of(own), "Mallory")));
+var mark = FetchMark.sign(newsroom.invitation.newsroom(), own, tip.id(), tip.header().expires(), tip.header().day());
+for (NewsroomRecord forged : List.of(new NewsroomRecord.Deletion(0, tip.tombstone(own)), new NewsroomRecord.OfRoster(hiring), new NewsroomRecord.Fetched(hiring, mark))) {
+var put = new Request.Put(new byte[0], List.of(forged.toBytes()));
+assertThatThrownBy(() -> host.ask(put, Response.Holdings.class)).hasMessage("invalid");
+}
+assertThat(host.ask(new Request.Hello(true), Response.class)).isEqualTo(new Response.Done());
 
             assertThat(newsroom.sync(ada)).as("warnings").isEmpty();
             assertThat(FakeNewsroom.texts(ada)).containsExactly("a tip");
         }
     }
 
-    private static HostClient asHost2(FakeNewsroom newsroom) throws Exception {
-        return new HostClient(
-                newsroom.network.join(newsroom.key(2).address()),
-                newsroom.invitation.newsroom(),
-                newsroom.key(1).address());
+    private static HostChannel asHost2(FakeNewsroom newsroom) throws Exception {
+        var hosts = new HostGroup(newsroom.network.join(newsroom.key(2).address()), newsroom.invitation);
+        return hosts.client().connect(newsroom.key(1).address());
     }
 
-    private static Item firstItem(HostClient host) throws Exception {
-        Response.Listing all = host.ask(new Request.ListAll(Cursor.START), Response.Listing.class);
-        return host.ask(new Request.Get(all.entries().getFirst().item()), Response.Found.class)
-                .item();
+    private static Item firstLetter(FakeNewsroom newsroom, HostChannel host) throws Exception {
+        List<RecordId> all = host.ask(new Request.ListLog(new byte[0], Selection.EVERYTHING, Place.START), Response.Listing.class).lines().stream().map(Listed::id).toList();
+        return host.ask(new Request.Get(all), Response.Records.class).each().stream()
+                .flatMap(bytes -> Wire.parse(newsroom, bytes) instanceof NewsroomRecord.Mail mail ? Stream.of(mail.item()) : Stream.empty())
+                .findFirst()
+                .orElseThrow();
     }
 }

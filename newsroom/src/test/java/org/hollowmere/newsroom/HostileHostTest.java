@@ -37,8 +37,8 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -61,15 +61,11 @@ class HostileHostTest {
 
     @Test
     void prekeysThatWereNotAskedForDoNotChooseNextWeeksReaders(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
-            KeyDirectory withoutBen = newsroom.dial().directory(2);
+            Response withoutBen = Wire.directoryNow(newsroom);
             newsroom.hire("Ben");
-            newsroom.tamper(
-                    1,
-                    (_, honest) -> honest instanceof Response.Published
-                            ? new Response.Published(Freshness.CAUGHT_UP, 0, withoutBen)
-                            : honest);
+            Wire.showDirectory(newsroom, 1, withoutBen);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             newsroom.network.daysAhead = 7;
             assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
@@ -85,16 +81,19 @@ class HostileHostTest {
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip", FILE);
             var altered = new AtomicInteger();
-            newsroom.tamper(1, (_, response) -> {
-                boolean letter = response instanceof Response.Found found
-                        && found.item().manifest().chunks() == 0;
-                if (!letter && !(response instanceof Response.Chunk)) return response;
-                altered.incrementAndGet();
-                byte[] bytes = response.toBytes();
-                bytes[bytes.length - 1] ^= 1;
-                return parse(bytes, newsroom);
-            });
-            newsroom.sync(ada);
+            UnaryOperator<byte[]> alter = bytes -> {
+altered.incrementAndGet();
+byte[] copy = bytes.clone();
+copy[copy.length - 1] ^= 1;
+return copy;
+};
+newsroom.tamper(1, (_, response) -> switch (response) {
+case Response.Records(var each) when Wire.parse(newsroom, each.getFirst()).kind() == NewsroomRecord.Kind.LETTER -> new Response.Records(each.stream().map(alter).toList());
+case Response.Chunk(byte[] chunk) -> new Response.Chunk(alter.apply(chunk));
+default -> response;
+});
+            newsroom.connect(ada).sync();
+newsroom.connect(ada).download(Upload.ProgressListener.NONE);
             assertThat(altered).hasValueGreaterThan(1);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
@@ -103,15 +102,16 @@ class HostileHostTest {
 
     @Test
     void itCannotReplayWhatWasDeletedOrHideWhatTheOtherHas(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             JournalistStore ben = newsroom.hire("Ben");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "deleted");
-            var recorded = new ConcurrentHashMap<Class<?>, Response>();
+            newsroom.awaitCaughtUp();
+var recorded = new ConcurrentHashMap<Class<?>, Response>();
             newsroom.tamper(
                     1,
-                    (request, response) -> request instanceof Request.ListLetters || request instanceof Request.Get
+                    (request, response) -> Wire.listsLetters(request) || request instanceof Request.Get
                             ? recorded.computeIfAbsent(request.getClass(), _ -> response)
                             : response);
             newsroom.sync(ada);
@@ -128,27 +128,58 @@ class HostileHostTest {
     }
 
     @Test
+    void itCannotHideATipByCallingItDeleted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            newsroom.awaitCaughtUp();
+            newsroom.tamper(1, (request, honest) -> {
+                if (Wire.listsLetters(request)) return new Response.Listing(List.of(), Place.START, false);
+                return Wire.holdings(honest, held -> new Holding(held.id(), Entry.TOMBSTONE, 0, true, 0, Optional.empty()));
+            });
+
+            newsroom.sync(ada);
+
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void norOneThatItSignedForWithoutAWarning(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.cutOff(3);
+            ItemId tip = newsroom.visit(newsroom.newSource()).send("tip", List.of(), Upload.ProgressListener.NONE).items().getFirst();
+            newsroom.tamper(1, (_, honest) -> Wire.without(newsroom, tip, honest));
+            newsroom.tamper(3, (_, honest) -> Wire.without(newsroom, tip, honest));
+            newsroom.cutOff(2);
+
+            assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
+            assertThat(FakeNewsroom.texts(ada)).isEmpty();
+
+            Wire.heal(newsroom);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
     void itCannotSwapInItsOwnRosterOrGoBackToAnOldOne(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
             newsroom.hire("Ben");
-            KeyDirectory old = newsroom.dial().directory(1);
+            Response old = Wire.directoryNow(newsroom);
             newsroom.admin.removeJournalist("Ben");
             newsroom.publish();
-            newsroom.tamper(
-                    1,
-                    (_, response) -> response instanceof Response.Published
-                            ? new Response.Published(Freshness.CAUGHT_UP, 0, old)
-                            : response);
+            Wire.showDirectory(newsroom, 1, old);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
                             .readers())
                     .containsExactly("Ada");
 
-            var own = new KeyDirectory(
-                    Roster.sign(newsroom.key(1).seed(), old.roster().terms()), List.of());
-            newsroom.tamper(1, (_, _) -> new Response.Published(Freshness.CAUGHT_UP, 0, own));
-            newsroom.stop(2);
+            var hiring = new RosterEntry.Hiring(0, new Journalist(JournalistId.of(newsroom.key(1).seed()), "Mallory"));
+Entry own = new Records(newsroom.invitation.newsroom()).entryOf(new NewsroomRecord.OfRoster(RosterEntry.sign(newsroom.key(1).seed(), hiring)));
+Wire.showDirectory(newsroom, 1, new Response.Listing(List.of(new Listed(1, own.id(), 0, own.bytes())), Place.START, false));
             assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageContaining("has not signed");
         }
     }
@@ -178,21 +209,10 @@ class HostileHostTest {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "tip");
             var random = new SplittableRandom(Seeds.of(1));
-            List<Response.Listing.Entry> junk = IntStream.range(0, Response.Listing.PAGE)
-                    .mapToObj(_ -> new Response.Listing.Entry(new ItemId(Bytes.random(random, Id.SIZE)), 0))
-                    .toList();
-            newsroom.tamper(1, (request, response) -> switch (request) {
-                case Request.ListLetters _ ->
-                    new Response.Listing(
-                            Cursor.START,
-                            false,
-                            Freshness.CAUGHT_UP,
-                            new Lineage(0, List.of(), Map.of()),
-                            0,
-                            0,
-                            junk,
-                            List.of());
-                case Request.Get _ -> {
+            List<Listed> junk = IntStream.rangeClosed(1, Entry.MAX_BATCH).mapToObj(i -> new Listed(i, new RecordId(Bytes.random(random, Id.SIZE)), 0, new byte[0])).toList();
+newsroom.tamper(1, (request, response) -> switch (request) {
+case Request.ListLog _ when Wire.listsLetters(request) -> new Response.Listing(junk, Place.START, true);
+case Request.Get _ -> {
                     if (ada.inbox().threads().isEmpty())
                         LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
                     yield response;
@@ -210,11 +230,8 @@ class HostileHostTest {
     void aReceiptThatIsNotItsOwnForThisItemDoesNotCount(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
-            Receipt forAnother = Receipt.sign(newsroom.key(1).seed(), new ItemId(new byte[Id.SIZE]));
-            newsroom.tamper(
-                    1,
-                    (_, response) ->
-                            response instanceof Response.Progress ? new Response.Progress(0, forAnother, 0) : response);
+            var another = new RecordId(new byte[Id.SIZE]);
+newsroom.tamper(1, (_, response) -> Wire.holdings(response, held -> new Holding(another, held.version(), held.chunks(), held.whole(), 0, held.refusal())));
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(1);
         }
     }
@@ -233,27 +250,20 @@ class HostileHostTest {
                     .filter(nonce -> ProofOfWork.effort(item.id(), nonce) < ProofOfWork.baseEffort(item))
                     .findFirst()
                     .orElseThrow();
-            Credential notInRoster = Credential.sign(Seed.generate(new SecureRandom()), self, first);
-            Credential intercepted = Credential.sign(
-                    ada.profile().key(), newsroom.dial().network().address(), first);
+            Credential notInRoster = Credential.sign(Seed.generate(new SecureRandom()), self, stranger.newsroom());
+Credential intercepted = Credential.sign(ada.profile().key(), newsroom.dial().network().address(), stranger.newsroom());
 
-            try (HostClient host = stranger.connect(first)) {
-                assertThat(host.ask(new Request.Put(unpaid, item))).isEqualTo(new Response.Price(1));
-                assertThat(host.ask(new Request.ListAll(Cursor.START))).isInstanceOf(Response.Refused.class);
-                for (Credential credential : List.of(notInRoster, intercepted)) {
-                    assertThat(host.ask(new Request.ListLetters(Cursor.START, credential)))
-                            .isInstanceOf(Response.Refused.class);
-                }
-            }
-            assertThat(newsroom.itemsAt(1)).isEmpty();
+try (HostChannel host = stranger.client().connect(first)) {
+var put = new Request.Put(new byte[0], List.of(new NewsroomRecord.Mail(unpaid, item).toBytes()));
+assertThat(host.ask(put, Response.Holdings.class).each().getFirst().refusal()).hasValue(new Refusal(Refusal.Reason.PRICE, 1));
+assertThatThrownBy(() -> host.ask(new Request.ListLog(new byte[0], Selection.EVERYTHING, Place.START), Response.Listing.class)).hasMessage("not_allowed");
+for (Credential credential : List.of(notInRoster, intercepted)) {
+var list = new Request.ListLog(Encoding.bytesOf(credential::write), Records.letters(), Place.START);
+assertThatThrownBy(() -> host.ask(list, Response.Listing.class)).hasMessage("not_allowed");
+}
+}
+assertThat(newsroom.itemsAt(1)).isEmpty();
         }
     }
 
-    private static Response parse(byte[] bytes, FakeNewsroom newsroom) {
-        try {
-            return Response.parse(bytes, newsroom.invitation.newsroom());
-        } catch (Malformed e) {
-            throw new AssertionError(e);
-        }
-    }
 }

@@ -27,8 +27,8 @@ import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
@@ -52,30 +52,29 @@ class JunkTest {
             var token = new Seed(new byte[Seed.SIZE]);
             var header = Item.Header.of(Item.Kind.LETTER, new MailboxTag(new byte[Id.SIZE]), today, today + 1, token);
             var random = new SplittableRandom(Seeds.of(1));
-            List<Deletion> junk = IntStream.range(0, 100)
-                    .mapToObj(_ -> new Deletion(0, new Tombstone(header, Bytes.random(random, Id.SIZE), token)))
-                    .toList();
-            var offered = new AtomicInteger();
-            newsroom.tamper(1, (request, response) -> {
-                if (!(response instanceof Response.Listing) || request instanceof Request.ListBoxes) return response;
-                if (request instanceof Request.ListAll) offered.incrementAndGet();
-                LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
-                return new Response.Listing(
-                        Cursor.START,
-                        true,
-                        Freshness.CAUGHT_UP,
-                        new Lineage(0, List.of(), Map.of()),
-                        0,
-                        0,
-                        List.of(),
-                        junk);
-            });
-            newsroom.send(newsroom.newSource(), "tip");
+            var records = new Records(newsroom.invitation.newsroom());
+Map<RecordId, Listed> junk = new LinkedHashMap<>();
+for (int i = 1; i <= 100; i++) {
+Entry entry = records.entryOf(new NewsroomRecord.Deletion(0, new Tombstone(header, Bytes.random(random, Id.SIZE), token)));
+junk.put(entry.id(), new Listed(i, entry.id(), entry.version(), entry.bytes()));
+}
+var offered = new AtomicInteger();
+newsroom.tamper(1, (request, response) -> {
+if (request instanceof Request.Get(var ids) && junk.keySet().containsAll(ids))
+ return new Response.Records(ids.stream().map(id -> requireNonNull(junk.get(id)).bytes()).toList());
+if (!(response instanceof Response.Listing) || Wire.listsBoxes(request) || Wire.readsDirectory(request)) return response;
+if (!Wire.listsLetters(request)) offered.incrementAndGet();
+LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+return new Response.Listing(List.copyOf(junk.values()), Place.START, true);
+});
+
+newsroom.send(newsroom.newSource(), "tip");
             Polling.await("host 2 to be offered the junk twice", () -> offered.get() >= 2);
 
             // One proof in 32 is good by chance, and the first bad one ends the page.
-            assertThat(newsroom.listingAt(2).deletions()).hasSizeLessThan(5);
-            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_incomplete"));
+            var held = (Response.Holdings) Wire.ask(newsroom, 2, new Request.Check(List.copyOf(junk.keySet())));
+assertThat(held.each()).filteredOn(Holding::isDeleted).hasSizeLessThan(5);
+            assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
         }
     }
@@ -86,24 +85,13 @@ class JunkTest {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.send(newsroom.newSource(), "on the second page");
             var random = new SplittableRandom(Seeds.of(1));
-            List<Response.Listing.Entry> gone = IntStream.range(0, Response.Listing.PAGE)
-                    .mapToObj(_ -> new Response.Listing.Entry(new ItemId(Bytes.random(random, Id.SIZE)), 0))
-                    .toList();
+            List<Listed> gone = IntStream.rangeClosed(1, Entry.MAX_BATCH).mapToObj(i -> new Listed(i, new RecordId(Bytes.random(random, Id.SIZE)), 0, new byte[0])).toList();
             for (int host = 1; host <= 2; host++) {
                 var first = new AtomicBoolean(true);
                 newsroom.tamper(
                         host,
-                        (request, response) -> request instanceof Request.ListLetters && first.getAndSet(false)
-                                ? new Response.Listing(
-                                        Cursor.START,
-                                        true,
-                                        Freshness.CAUGHT_UP,
-                                        new Lineage(0, List.of(), Map.of()),
-                                        0,
-                                        0,
-                                        gone,
-                                        List.of())
-                                : response);
+                        (request, response) -> Wire.listsLetters(request) && first.getAndSet(false)
+                                ? new Response.Listing(gone, Place.START, true) : response);
             }
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("on the second page");
@@ -120,8 +108,8 @@ class JunkTest {
             newsroom.send(newsroom.newSource(), "second");
             var listed = new AtomicInteger();
             newsroom.tamper(1, (request, response) -> {
-                if (request instanceof Request.ListLetters && response instanceof Response.Listing page)
-                    listed.addAndGet(page.entries().size());
+                if (Wire.listsLetters(request) && response instanceof Response.Listing page)
+                    listed.addAndGet(page.lines().size());
                 return response;
             });
             JournalistStore reopened = newsroom.unlock(root.resolve("Ada"));
@@ -143,13 +131,14 @@ class JunkTest {
                     .filter(nonce -> ProofOfWork.effort(item.id(), nonce) / ProofOfWork.baseEffort(item) == 1)
                     .findFirst()
                     .orElseThrow();
-            try (HostClient host = newsroom.dial().connect(newsroom.key(1).address())) {
-                host.ask(new Request.Put(proof, item), Response.Progress.class);
+            try (HostChannel host = newsroom.dial().client().connect(newsroom.key(1).address())) {
+                host.ask(new Request.Put(new byte[0], List.of(new NewsroomRecord.Mail(proof, item).toBytes())), Response.Holdings.class);
                 newsroom.awaitCaughtUp();
                 assertThat(newsroom.send(newsroom.newSource(), "tip", FakeNewsroom.InMemory.random("a", 1_900_000)))
                         .isEqualTo(2);
                 byte[] chunk = key.chunk(item.manifest(), 0, zeros).orElseThrow();
-                assertThat(host.ask(new Request.PutChunk(item.id(), 0, chunk))).isEqualTo(new Response.Price(2));
+                var put = new Request.PutChunk(new byte[0], Records.idOf(item.id()), 0, chunk);
+assertThat(host.ask(put, Response.Holdings.class).each().getFirst().refusal()).hasValue(new Refusal(Refusal.Reason.PRICE, 2));
             }
         }
     }

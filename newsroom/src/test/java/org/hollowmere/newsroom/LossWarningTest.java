@@ -27,8 +27,8 @@ import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -52,14 +52,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class LossWarningTest {
-    private static final String WARNING = Text.of("warning_may_have_lost");
+    private static final Upload.ProgressListener QUIET = Upload.ProgressListener.NONE;
+private static final String WARNING = Text.of("warning_may_have_lost");
 
     @Test
     void replacingOneDiskAtATimeRaisesNoneHoweverOften(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             for (int host : List.of(1, 2, 3, 1, 2, 3)) {
-                loseDisks(newsroom, host);
+                Wire.loseDisks(newsroom, host);
                 newsroom.awaitCaughtUp();
             }
             assertThat(newsroom.sync(ada)).isEmpty();
@@ -68,69 +69,70 @@ class LossWarningTest {
 
     @Test
     void norDoesRestartingAHostAfterAnotherWasReplaced(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             replaceFirstHost(newsroom);
-            for (int host : List.of(2, 3, 2)) {
-                newsroom.stop(host);
-                newsroom.start(host);
-                newsroom.awaitCaughtUp();
-            }
+            for (int host : List.of(2, 4, 3, 2)) restart(newsroom, host);
+
             assertThat(newsroom.sync(ada)).isEmpty();
         }
     }
 
     @Test
-    @ExpectedToFail("A host with a new disk has only a third host's word for what it shared with a removed one")
     void norDoesReplacingADiskAfterThat(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             replaceFirstHost(newsroom);
-            loseDisks(newsroom, 2);
+            Wire.loseDisks(newsroom, 2);
             newsroom.awaitCaughtUp();
+
             assertThat(newsroom.sync(ada)).isEmpty();
         }
     }
 
-    /** Hosts 2 and 3 and the desk end up knowing just what they know above, but here a tip is lost. */
+    /** It once confirmed a tip with that host, and so had to raise the warning. It now confirms nothing. */
     @Test
     void butADiskThatSharedMailWithTheRemovedHostMeanwhileDoes(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             removeFirstHostUnawares(newsroom, root);
             newsroom.stop(2);
-            loseATipSharedWithIt(newsroom, root);
+
+            offerATipToBoth(newsroom, root);
+
             newsroom.start(2);
-            assertWarnedOfLostTip(newsroom, ada);
+            assertNothingConfirmedIsLost(newsroom, ada);
         }
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/loss-beside-a-removed-host.md")
     void evenIfTheDeskHasCheckedSinceTheRemoval(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             removeFirstHostUnawares(newsroom, root);
             assertThat(newsroom.sync(ada)).doesNotContain(WARNING);
             newsroom.stop(2);
-            loseATipSharedWithIt(newsroom, root);
+
+            offerATipToBoth(newsroom, root);
+
             newsroom.start(2);
-            assertWarnedOfLostTip(newsroom, ada);
+            assertNothingConfirmedIsLost(newsroom, ada);
         }
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/loss-beside-a-removed-host.md")
     void orIfTheDiskBeforeItIsRestored(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             removeFirstHostUnawares(newsroom, root);
             newsroom.stop(2);
             Disks.copy(newsroom.disk(2), root.resolve("backup"));
-            loseATipSharedWithIt(newsroom, root);
+
+            offerATipToBoth(newsroom, root);
+
             Disks.copy(root.resolve("backup"), newsroom.disk(2));
             newsroom.start(2);
-            assertWarnedOfLostTip(newsroom, ada);
+            assertNothingConfirmedIsLost(newsroom, ada);
         }
     }
 
@@ -141,11 +143,11 @@ class LossWarningTest {
             removeFirstHostUnawares(newsroom, root);
             newsroom.stop(2);
             Disks.wipe(newsroom.disk(2));
+
             for (int starts = 0; starts < 2; starts++) {
-                startSecondHostWithoutThird(newsroom);
-                assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 2"))
-                        .isOne();
-                newsroom.stop(2);
+            startSecondHostAloneWithFirst(newsroom);
+            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip")).hasMessageStartingWith(Text.of("problem_catching_up"));
+            newsroom.stop(2);
             }
         }
     }
@@ -160,26 +162,30 @@ class LossWarningTest {
             int today = Days.of(newsroom.network.now());
             newsroom.network.networkErrorDays = today;
             newsroom.network.daysAhead = -today;
-            startSecondHostWithoutThird(newsroom);
+            startSecondHostAloneWithFirst(newsroom);
             newsroom.network.daysAhead = 0;
             newsroom.network.networkErrorDays = 0;
-            assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 2")).isOne();
+
+            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip")).hasMessageStartingWith(Text.of("problem_catching_up"));
         }
     }
 
+    /** Its age no longer matters: it counts once it has heard from both others. */
     @ParameterizedTest
-    @CsvSource({"0, 2", "2, 1"})
-    void anAddedHostIsTakenToHaveLostADiskOnlyFromItsThirdDay(int days, int copies, @TempDir Path root)
-            throws Exception {
+@ValueSource(ints = {0, 2})
+    void anAddedHostIsTakenToHaveLostADiskOnlyFromItsThirdDay(int days, @TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
             int added = newsroom.admin.addHost();
             newsroom.stop(2);
             newsroom.network.daysAhead = days;
             newsroom.start(added);
-            newsroom.publish();
+
+            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip")).hasMessageStartingWith(Text.of("problem_catching_up"));
+
+            newsroom.start(2);
             newsroom.awaitCaughtUp();
-            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(copies);
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
         }
     }
 
@@ -187,14 +193,10 @@ class LossWarningTest {
     void itCountsOnceItHasHeardFromEveryPeerEvenAfterARestart(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
-            newsroom.stop(2);
-            Disks.wipe(newsroom.disk(2));
-            startSecondHostWithoutThird(newsroom);
-            newsroom.network.tap = (_, _, _) -> {};
-            newsroom.awaitCaughtUp();
-            newsroom.stop(2);
-            startSecondHostWithoutThird(newsroom);
-            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+            Wire.loseDisks(newsroom, 2);
+            Wire.stopOneAndRestartAnother(newsroom);
+
+            assertThat(newsroom.visit(newsroom.newSource()).send("tip", List.of(), QUIET).assurance()).isEqualTo(Assurance.TWO_HOSTS);
         }
     }
 
@@ -203,40 +205,37 @@ class LossWarningTest {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
             newsroom.stop(3);
-            newsroom.stop(2);
-            Disks.wipe(newsroom.disk(2));
-            startSecondHostWithoutThird(newsroom);
-            newsroom.admin.removeHost(3);
-            newsroom.publish();
+            Wire.loseDisks(newsroom, 2);
+            newsroom.replace(3, Administration.Leaving.DEAD);
+            Wire.acceptLoss(newsroom);
             newsroom.awaitCaughtUp();
+
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
+@ValueSource(booleans = {true, false})
     void aHostDoesNotVouchForARemovedOnesMailOnceItHasLostSome(boolean losesFile, @TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.awaitCaughtUp();
-            Address third = newsroom.key(3).address();
-            newsroom.network.tap = (from, to, _) -> {
-                if (from.equals(third) || to.equals(third)) throw new IOException("host 3 is cut off");
-            };
+            newsroom.cutOff(3);
             newsroom.send(newsroom.newSource(), "on hosts 1 and 2", FakeNewsroom.InMemory.random("a", 100));
             newsroom.stop(1);
-            newsroom.admin.removeHost(1);
-            newsroom.publish();
             newsroom.stop(2);
-            if (losesFile) Disks.wipe(newsroom.disk(2).resolve("files"));
-            else damageBodies(newsroom.disk(2).resolve("host.db"));
-            newsroom.network.tap = (_, _, _) -> {};
+            if (losesFile) Disks.wipe(newsroom.disk(2).resolve("CHUNKDIR"));
+            else damageBodies(newsroom.disk(2).resolve("DBFILE"));
+            Wire.heal(newsroom);
+            newsroom.replace(1, Administration.Leaving.DEAD);
+
+            newsroom.start(2);
+            Polling.await("host 2 to check its disk", () -> newsroom.state(2) != Standing.State.STARTING);
+            Wire.acceptLoss(newsroom);
             // The second start finds no damage.
-            for (int starts = 0; starts < 2; starts++) {
-                if (starts > 0) newsroom.stop(2);
-                newsroom.start(2);
-                newsroom.awaitCaughtUp();
-            }
+            Wire.awaitState(newsroom, 4, Standing.State.SERVING);
+            Wire.restart(newsroom, 2);
+            Wire.awaitState(newsroom, 2, Standing.State.SERVING);
+
             assertThat(newsroom.sync(ada)).contains(WARNING);
         }
     }
@@ -245,17 +244,15 @@ class LossWarningTest {
     void theOnlyHostThatIsLeftCannotShowThatItsDiskIsNew(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.admin.removeHost(1);
-            newsroom.publish();
             newsroom.stop(1);
-            newsroom.stop(2);
-            newsroom.start(2);
-            newsroom.vouch();
+            Wire.restart(newsroom, 2);
+            newsroom.replace(1, Administration.Leaving.DEAD);
+            newsroom.awaitCaughtUp();
+
             assertThat(newsroom.sync(ada)).contains(WARNING);
         }
     }
 
-    /** No lineage covers what a host signs for once its peer has removed it. */
     @Test
     void aHostThatWasRemovedDuringAnUploadIsNotASecondCopy(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
@@ -265,19 +262,22 @@ class LossWarningTest {
             SourceKeys source = newsroom.newSource();
             var letter = new Letter(source.thread(), null, 0, 0, before.dayForWriting(), "tip", List.of(), null);
             Item tip = SealedLetter.tip(letter, source, before.directory(1), false, new SecureRandom());
-            newsroom.admin.removeHost(1);
-            newsroom.publish();
+            Address successor = newsroom.key(newsroom.replace(1, Administration.Leaving.DEAD)).address();
+            Polling.await("host 2 to hear of it", () -> newsroom.host(2).store().standing().view().hosts().contains(successor));
 
-            assertThat(Upload.store(before, tip, Upload.ProgressListener.NONE)).isEqualTo(1);
+            assertThat(Upload.store(before, tip, QUIET)).isLessThan(Assurance.CONFIRMED);
         }
     }
 
     @Test
     void oneHostCannotRaiseIt(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            claim(newsroom, 1, new Lineage(Long.MAX_VALUE, List.of(), Map.of()));
+            SourceKeys source = newsroom.newSource();
+            claimUnbrokenSince(newsroom, 1, Long.MAX_VALUE);
+
             assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
         }
     }
 
@@ -285,15 +285,42 @@ class LossWarningTest {
     void oneHostCannotHideWhatTwoOthersHaveLost(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            Lineage boast = newsroom.listingAt(1).lineage();
-            var runs = new ArrayList<Long>();
-            for (int host = 1; host <= 3; host++)
-                runs.add(newsroom.listingAt(host).lineage().run());
-            for (Address host : newsroom.invitation.hosts()) boast = boast.inheriting(host, runs);
-            claim(newsroom, 1, boast);
-            loseDisks(newsroom, 2, 3);
+            claimUnbrokenSince(newsroom, 1, 0);
+            Wire.loseDisks(newsroom, 2, 3);
+            Wire.acceptLoss(newsroom);
             newsroom.awaitCaughtUp();
+
             assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    @Test
+    void norHideALaterLossByDatingAnEarlierOneAhead(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            claimUnbrokenSince(newsroom, 1, Long.MAX_VALUE);
+
+            for (int losses = 0; losses < 2; losses++) {
+                Wire.loseDisks(newsroom, 2, 3);
+                Wire.acceptLoss(newsroom);
+                newsroom.awaitCaughtUp();
+                ada = assertWarnedOnce(newsroom, ada, root.resolve("Ada"));
+            }
+        }
+    }
+
+    @Test
+    void restartsAfterAPowerCutDoNotRaiseItAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Wire.restart(newsroom, 1, 2, 3);
+            newsroom.awaitCaughtUp();
+            ada = assertWarnedOnce(newsroom, ada, root.resolve("Ada"));
+
+            for (int host = 1; host <= 3; host++) restart(newsroom, host);
+
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(newsroom.sync(newsroom.hire("Ben"))).as("a desk that was made since").isEmpty();
         }
     }
 
@@ -301,14 +328,11 @@ class LossWarningTest {
     void itIsRaisedWhileAThirdHostIsDown(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.stop(2);
-            newsroom.stop(3);
-            loseDisks(newsroom, 1);
-            Disks.wipe(newsroom.disk(2));
-            newsroom.start(2);
-            newsroom.start(3);
+            Wire.loseDisks(newsroom, 1, 2);
+            Wire.acceptLoss(newsroom);
             newsroom.awaitCaughtUp();
             newsroom.stop(3);
+
             assertThat(newsroom.sync(ada)).contains(WARNING);
         }
     }
@@ -318,19 +342,17 @@ class LossWarningTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.start(newsroom.admin.addHost());
-            newsroom.publish();
-            Address second = newsroom.key(2).address();
-            newsroom.network.tap = (from, to, _) -> {
-                if (from.equals(second) || to.equals(second)) throw new IOException("host 2 is cut off");
-            };
-            assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 3")).isEqualTo(2);
-            newsroom.stop(3);
-            newsroom.admin.removeHost(3);
-            loseDisks(newsroom, 1);
-            newsroom.network.tap = (_, _, _) -> {};
-            newsroom.publish();
             newsroom.awaitCaughtUp();
-            assertThat(newsroom.sync(ada)).contains(WARNING);
+            newsroom.cutOff(2);
+            assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 3")).isEqualTo(2);
+
+            newsroom.stop(3);
+            Wire.loseDisks(newsroom, 1);
+            Wire.heal(newsroom);
+            newsroom.replace(3, Administration.Leaving.DEAD);
+            Wire.acceptLoss(newsroom);
+
+            assertWarnedOfLostTip(newsroom, ada);
         }
     }
 
@@ -340,23 +362,23 @@ class LossWarningTest {
             JournalistStore ada = newsroom.hire("Ada");
             List<Address> hosts =
                     List.of(newsroom.key(1).address(), newsroom.key(2).address());
-            var firstPut = new CompletableFuture<Thread>();
             var once = new AtomicBoolean(true);
-            newsroom.network.tap = (from, to, bytes) -> {
-                Request request = newsroom.parse(bytes);
-                if (hosts.contains(from) && request instanceof Request.Get) throw new IOException("copying is slow");
-                if (!(request instanceof Request.Put)) return;
-                if (to.equals(hosts.getFirst())) firstPut.complete(Thread.currentThread());
-                else if (once.getAndSet(false))
-                    assertThatCode(() -> {
-                                // That thread ends when the source has host 1's receipt.
-                                firstPut.get().join();
-                                loseDisks(newsroom, 1);
-                                newsroom.awaitCaughtUp();
-                            })
-                            .doesNotThrowAnyException();
-            };
-            int copies = newsroom.send(newsroom.newSource(), "tip");
+var signed = new CompletableFuture<Void>();
+newsroom.tamper(1, (request, honest) -> {
+if (Wire.writesLetter(request)) signed.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
+return honest;
+});
+newsroom.network.tap = (from, to, bytes) -> {
+Request request = newsroom.parse(bytes);
+if (from.equals(hosts.getLast()) && request instanceof Request.Get) throw new IOException("copying is slow");
+if (!Wire.writesLetter(request) || !to.equals(hosts.getLast()) || !once.getAndSet(false)) return;
+signed.join();
+assertThatCode(() -> {
+Wire.loseDisks(newsroom, 1);
+Wire.awaitState(newsroom, 1, Standing.State.SERVING);
+}).doesNotThrowAnyException();
+};
+int copies = newsroom.send(newsroom.newSource(), "tip");
             newsroom.stop(2);
             newsroom.network.tap = (_, _, _) -> {};
             Disks.wipe(newsroom.disk(2));
@@ -371,17 +393,13 @@ class LossWarningTest {
         }
     }
 
-    /** Each host has the tip whenever it is asked, but after a restart, so perhaps never while the other has it. */
+    /** The host had the tip in a run that has ended, so perhaps never while the other had it. */
     @Test
     void receiptsFromRunsThatKeepChangingAreNotTwoCopies(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
-            var runs = new AtomicLong();
-            newsroom.tamper(
-                    1,
-                    (_, honest) -> honest instanceof Response.Progress it
-                            ? new Response.Progress(it.chunks(), it.receipt(), runs.incrementAndGet())
-                            : honest);
+            signWithAnEarlierRun(newsroom, 1);
+
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isOne();
         }
     }
@@ -390,7 +408,7 @@ class LossWarningTest {
     void renewalsAreNotTakenForAHostThatCameAndWent(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            loseDisks(newsroom, 1);
+            Wire.loseDisks(newsroom, 1);
             newsroom.awaitCaughtUp();
             for (int renewals = 0; renewals < 4; renewals++) newsroom.admin.renew(35, 30);
             newsroom.publish();
@@ -402,26 +420,25 @@ class LossWarningTest {
     void anOldDiskThatHasForgottenANewPeerDoesNotHideWhatBothLost(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            Address second = newsroom.key(2).address();
-            newsroom.network.tap = (from, to, _) -> {
-                if (from.equals(second) || to.equals(second)) throw new IOException("host 2 is cut off");
-            };
+            snapshot(newsroom, 1, root);
             newsroom.start(newsroom.admin.addHost());
-            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            newsroom.cutOff(2);
             assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 3")).isEqualTo(2);
+
             newsroom.stop(3);
             Disks.wipe(newsroom.disk(3));
-            loseDisks(newsroom, 1);
-            newsroom.network.tap = (_, _, _) -> {};
-            Polling.await("host 1", () -> newsroom.listingAt(1).freshness() == Freshness.CAUGHT_UP);
+            rollBack(newsroom, 1, root);
+            Wire.heal(newsroom);
+            Wire.awaitState(newsroom, 1, Standing.State.CATCHING_UP);
             newsroom.start(3);
-            newsroom.awaitCaughtUp();
-            assertThat(newsroom.sync(ada)).contains(WARNING);
+
+            assertWarnedOfLostTip(newsroom, ada);
         }
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/unopened-desk-warns-after-upgrade.md")
+    
     void aDeskThatAnEarlierVersionMadeAndNeverOpenedIsNotWarned(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.unlock(addJournalist(newsroom, root));
@@ -452,17 +469,18 @@ class LossWarningTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Disks.copy(addJournalist(newsroom, root), root.resolve("copy"));
             newsroom.sync(newsroom.unlock(root.resolve("Ada")));
-            var prekeys = new Request.PutDirectory(newsroom.dial().directory(1));
-            sendAndLoseATip(newsroom);
-            // Disks from just before the tip.
-            var _ = newsroom.dial().askAll(host -> host.ask(prekeys));
+            for (int host = 1; host <= 2; host++) snapshot(newsroom, host, root);
+assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+Wire.leaveHostsApart(newsroom);
+for (int host = 1; host <= 2; host++) rollBack(newsroom, host, root);
+Wire.heal(newsroom);
 
             assertWarnedOfLostTip(newsroom, newsroom.unlock(root.resolve("copy")));
         }
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/loss-with-no-earlier-checkpoint.md")
+    
     void evenIfTheHostsHaveLostItsPrekeysToo(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Disks.copy(addJournalist(newsroom, root), root.resolve("copy"));
@@ -485,49 +503,47 @@ class LossWarningTest {
 
     private static void sendAndLoseATip(FakeNewsroom newsroom) throws Exception {
         assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
-        loseDisks(newsroom, 1, 2);
-        newsroom.publish();
+        Wire.loseDisks(newsroom, 1, 2);
+        Wire.acceptLoss(newsroom);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aTipSentBetweenTwoLostDisksDoesNotHideThatEarlierMailIsLost(boolean sameVisit, @TempDir Path root)
-            throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
-            JournalistStore ada = newsroom.hire("Ada");
+@ValueSource(booleans = {true, false})
+    void aTipSentBetweenTwoLostDisksDoesNotHideThatEarlierMailIsLost(boolean sameVisit, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = newsroom.newSource();
-            SourceSession first = newsroom.visit(source);
-            first.send("earlier", List.of(), Upload.ProgressListener.NONE);
-            loseSecondDiskAndCopyNothing(newsroom, ada);
-            SourceSession second = sameVisit ? first : newsroom.visit(source);
-            second.send("later", List.of(), Upload.ProgressListener.NONE);
+            SourceSession first = sendToTwoAndRollBackTheSecond(newsroom, source, root);
 
-            assertWarnedOnceTheFirstDiskIsLost(newsroom, source);
+            SourceSession second = sameVisit ? first : newsroom.visit(source);
+            second.allowProvisional(true);
+            second.send("later", List.of(), QUIET);
+
+            assertWarnedOnceTheFirstDiskIsLost(newsroom, source, root);
         }
     }
 
     @Test
     void norIfTheHostWithTheEarlierTipCameBackOnlyAfterTheVisitHadBegun(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = newsroom.newSource();
-            SourceSession visit = visitWithoutTheEarlierTip(newsroom, source);
+            SourceSession visit = visitWithoutTheEarlierTip(newsroom, source, root);
             newsroom.network.services.put(newsroom.key(1).address(), newsroom.host(1));
-            visit.send("later", List.of(), Upload.ProgressListener.NONE);
+            visit.send("later", List.of(), QUIET);
 
-            assertWarnedOnceTheFirstDiskIsLost(newsroom, source);
+            assertWarnedOnceTheFirstDiskIsLost(newsroom, source, root);
         }
     }
 
     @Test
     void butSuchATipRaisesNoneIfTheOtherHostCatchesUpFirst(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = newsroom.newSource();
-            SourceSession visit = visitWithoutTheEarlierTip(newsroom, source);
+            SourceSession visit = visitWithoutTheEarlierTip(newsroom, source, root);
             newsroom.network.services.put(newsroom.key(1).address(), newsroom.host(1));
-            visit.send("later", List.of(), Upload.ProgressListener.NONE);
+            visit.send("later", List.of(), QUIET);
             newsroom.network.tap = (_, _, _) -> {};
             newsroom.awaitCaughtUp();
-            loseDisks(newsroom, 1);
+            Wire.loseDisks(newsroom, 1);
             newsroom.awaitCaughtUp();
 
             assertThat(newsroom.visit(source).read().warnings()).isEmpty();
@@ -535,61 +551,61 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/loss-with-no-earlier-checkpoint.md")
+    
     void evenIfItsSourceCouldNotSeeTheEarlierTip(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = newsroom.newSource();
-            visitWithoutTheEarlierTip(newsroom, source).send("later", List.of(), Upload.ProgressListener.NONE);
+            visitWithoutTheEarlierTip(newsroom, source, root).send("later", List.of(), QUIET);
 
-            assertWarnedOnceTheFirstDiskIsLost(newsroom, source);
+            assertWarnedOnceTheFirstDiskIsLost(newsroom, source, root);
         }
     }
 
     /** That tip is only on host 1, which is silent. */
-    private static SourceSession visitWithoutTheEarlierTip(FakeNewsroom newsroom, SourceKeys source) throws Exception {
-        JournalistStore ada = newsroom.hire("Ada");
-        newsroom.send(source, "earlier");
-        loseSecondDiskAndCopyNothing(newsroom, ada);
+    private static SourceSession visitWithoutTheEarlierTip(FakeNewsroom newsroom, SourceKeys source, Path root) throws Exception {
+        var _ = sendToTwoAndRollBackTheSecond(newsroom, source, root);
         newsroom.network.services.remove(newsroom.key(1).address());
-        HostGroup hosts = newsroom.dial();
-        var visit = new SourceSession(hosts, hosts.viewDirectory(1), source);
-        assertThat(visit.canRead()).isFalse();
-        visit.allowProvisional(true);
+        SourceSession visit = newsroom.visit(source);
+        assertThat(visit.read().tips()).isZero();
         return visit;
     }
 
     @Test
     void aTipSentWhileAHostCatchesUpRaisesNoneByItself(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
-            JournalistStore ada = newsroom.hire("Ada");
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = newsroom.newSource();
-            newsroom.send(source, "earlier");
-            loseSecondDiskAndCopyNothing(newsroom, ada);
+            var _ = sendToTwoAndRollBackTheSecond(newsroom, source, root);
             newsroom.send(source, "later");
-            newsroom.network.tap = (_, _, _) -> {};
+
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
-            loseDisks(newsroom, 1);
+            Wire.loseDisks(newsroom, 1);
             newsroom.awaitCaughtUp();
 
             assertThat(newsroom.visit(source).read().warnings()).isEmpty();
         }
     }
 
-    private static void loseSecondDiskAndCopyNothing(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
-        newsroom.network.tap = (_, _, request) -> {
-            if (newsroom.parse(request) instanceof Request.ListAll) throw new IOException("the hosts are cut apart");
-        };
-        loseDisks(newsroom, 2);
-        newsroom.sync(desk);
+    /** The tip is confirmed by hosts 1 and 2. From then on the hosts cannot call each other. */
+    private static SourceSession sendToTwoAndRollBackTheSecond(FakeNewsroom newsroom, SourceKeys source, Path root) throws Exception {
+        newsroom.hire("Ada");
+        for (int host = 1; host <= 2; host++) snapshot(newsroom, host, root);
+        newsroom.cutOff(3);
+        SourceSession visit = newsroom.visit(source);
+        assertThat(visit.send("earlier", List.of(), QUIET).isConfirmed()).isTrue();
+        Wire.leaveHostsApart(newsroom);
+        rollBack(newsroom, 2, root);
+        Wire.awaitState(newsroom, 2, Standing.State.CATCHING_UP);
+        return visit;
     }
 
-    private static void assertWarnedOnceTheFirstDiskIsLost(FakeNewsroom newsroom, SourceKeys source) throws Exception {
-        loseDisks(newsroom, 1);
+    private static void assertWarnedOnceTheFirstDiskIsLost(FakeNewsroom newsroom, SourceKeys source, Path root) throws Exception {
+        rollBack(newsroom, 1, root);
         newsroom.network.tap = (_, _, _) -> {};
         newsroom.awaitCaughtUp();
         SourceThread thread = newsroom.visit(source).read();
         assertThat(thread.tipsStored()).isOne();
-        assertThat(thread.warnings()).contains(Text.of("source_may_have_lost"));
+        assertThat(thread.warnings()).anyMatch(LossWarningTest::saysMayHaveLost);
     }
 
     @Test
@@ -599,23 +615,23 @@ class LossWarningTest {
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
             newsroom.sync(ada);
-            var tip = newsroom.dial()
-                    .connect(newsroom.key(1).address())
-                    .getItem(
-                            ada.inbox().letters(source.thread().id()).getFirst().id());
-            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply"))
-                    .isEqualTo(2);
+            for (int host = 1; host <= 2; host++) snapshot(newsroom, host, root);
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply")).isEqualTo(2);
             assertThat(newsroom.visit(source).read().warnings()).isEmpty();
 
-            // Disks from before the reply.
-            loseDisks(newsroom, 1, 2);
-            newsroom.publish();
-            Upload.store(newsroom.dial(), tip, Upload.ProgressListener.NONE);
+            Wire.leaveHostsApart(newsroom);
+            for (int host = 1; host <= 2; host++) rollBack(newsroom, host, root);
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
+
             SourceThread thread = newsroom.visit(source).read();
             assertThat(thread.tipsStored()).isOne();
             assertThat(thread.replies()).isEmpty();
-            assertThat(thread.warnings()).containsExactly(Text.of("source_may_have_lost"));
+            assertThat(thread.warnings()).singleElement().matches(LossWarningTest::saysMayHaveLost);
+
+            // By then all that was written before it has expired.
+            newsroom.network.daysAhead = 32;
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
         }
     }
 
@@ -626,17 +642,13 @@ class LossWarningTest {
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
             newsroom.start(newsroom.admin.addHost());
-            newsroom.publish();
             newsroom.awaitCaughtUp();
-            newsroom.admin.removeHost(2);
-            newsroom.publish();
-            newsroom.stop(2);
+            replaceFirstHost(newsroom);
+
+            for (int host : List.of(2, 4, 2)) {
+            Wire.loseDisks(newsroom, host);
             newsroom.awaitCaughtUp();
-            for (int host : List.of(1, 3, 1)) {
-                loseDisks(newsroom, host);
-                newsroom.publish();
-                newsroom.awaitCaughtUp();
-                assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
             }
         }
     }
@@ -654,18 +666,17 @@ class LossWarningTest {
 
     @Test
     void aSourceWhoMissedOneHostIsNotWarnedWhenTheOtherRestarts(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
             restart(newsroom, 1);
-            Address first = newsroom.key(1).address();
-            newsroom.network.tap = (from, to, _) -> {
-                if (!from.equals(first) && !to.equals(first)) throw new IOException("host 2 is slow");
-            };
+            newsroom.cutOff(2);
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
-            newsroom.network.tap = (_, _, _) -> {};
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
+
             restart(newsroom, 1);
+
             assertThat(newsroom.visit(source).read().warnings()).isEmpty();
         }
     }
@@ -674,20 +685,18 @@ class LossWarningTest {
     void aSourceWhoMissedTwoHostsIsWarnedOnlyOnceBothHaveRestarted(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
-            newsroom.awaitCaughtUp();
-            Address first = newsroom.key(1).address();
-            newsroom.network.tap = (from, to, _) -> {
-                if (!from.equals(first) && !to.equals(first)) throw new IOException("hosts 2 and 3 are slow");
-            };
+            Wire.leaveOneWriter(newsroom, 2);
             SourceKeys source = newsroom.newSource();
-            newsroom.send(source, "tip");
-            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(newsroom.send(source, "tip")).isOne();
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
             assertThat(newsroom.visit(source).read().warnings()).isEmpty();
 
-            loseDisks(newsroom, 2, 3);
+            Wire.loseDisks(newsroom, 2, 3);
+            Wire.acceptLoss(newsroom);
             newsroom.awaitCaughtUp();
-            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
+
+            assertThat(newsroom.visit(source).read().warnings()).anyMatch(LossWarningTest::saysMayHaveLost);
         }
     }
 
@@ -697,84 +706,62 @@ class LossWarningTest {
             newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
-            newsroom.awaitCaughtUp();
-            Lineage before = newsroom.listingAt(1).lineage();
-            newsroom.stop(2);
-            loseDisks(newsroom, 1);
-            newsroom.admin.removeHost(2);
-            newsroom.publish();
-            newsroom.awaitCaughtUp();
-            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
+            claimUnbrokenSince(newsroom, 3, 0);
 
-            Lineage honest = newsroom.listingAt(3).lineage();
-            Handover own = Handover.sign(newsroom.key(3), newsroom.key(2).address(), List.of(before.run()));
-            claim(newsroom, 3, honest.takingOver(List.of(own)));
-            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
-            var forged = new Handover(newsroom.key(1).address(), own.removed(), own.runs(), own.signature());
-            claim(newsroom, 3, honest.takingOver(List.of(forged)));
-            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
+            newsroom.stop(2);
+            Wire.loseDisks(newsroom, 1);
+            newsroom.replace(2, Administration.Leaving.DEAD);
+            Wire.acceptLoss(newsroom);
+            newsroom.awaitCaughtUp();
+
+            assertThat(newsroom.visit(source).read().warnings()).anyMatch(LossWarningTest::saysMayHaveLost);
         }
     }
 
     @Test
     void aFullHostDoesNotVouchForAReplyThatItHadNoRoomFor(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
-            SourceKeys source = handOverAReplyLate(newsroom, 1);
-            loseDisks(newsroom, 1);
-            newsroom.publish();
+            SourceKeys source = replyWhileTheThirdHostHas(newsroom, 1);
+            newsroom.stop(2);
+            Wire.loseDisks(newsroom, 1);
+            newsroom.replace(2, Administration.Leaving.DEAD);
+            Wire.acceptLoss(newsroom);
+            for (int host : List.of(1, 4)) Wire.awaitState(newsroom, host, Standing.State.SERVING);
 
             SourceThread thread = newsroom.visit(source).read();
+
             assertThat(thread.replies()).isEmpty();
-            assertThat(thread.warnings()).contains(Text.of("source_may_have_lost"));
+            assertThat(thread.warnings()).anyMatch(LossWarningTest::saysMayHaveLost);
         }
     }
 
     @Test
     void oneThatHadRoomDoes(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
-            SourceKeys source = handOverAReplyLate(newsroom, 1 << 30);
-            loseDisks(newsroom, 1);
-            newsroom.publish();
+            SourceKeys source = replyWhileTheThirdHostHas(newsroom, 1 << 30);
+            newsroom.stop(2);
+            newsroom.replace(2, Administration.Leaving.DEAD);
+            newsroom.awaitCaughtUp();
+            Wire.loseDisks(newsroom, 1);
             newsroom.awaitCaughtUp();
 
             SourceThread thread = newsroom.visit(source).read();
+
             assertThat(thread.replies()).hasSize(1);
             assertThat(thread.warnings()).isEmpty();
         }
     }
 
-    /** Host 3 hears first that host 2 is removed, and catches up. Hosts 1 and 2 take a reply before they hear of it. */
-    private static SourceKeys handOverAReplyLate(FakeNewsroom newsroom, long quotaOfThird) throws Exception {
+    private static SourceKeys replyWhileTheThirdHostHas(FakeNewsroom newsroom, long quota) throws Exception {
         JournalistStore ada = newsroom.hire("Ada");
         SourceKeys source = newsroom.newSource();
         newsroom.send(source, "tip");
         newsroom.sync(ada);
         newsroom.awaitCaughtUp();
         newsroom.stop(3);
-        newsroom.start(3, quotaOfThird);
+        newsroom.start(3, quota);
         newsroom.awaitCaughtUp();
-
-        Address first = newsroom.key(1).address();
-        Address third = newsroom.key(3).address();
-        newsroom.network.tap = (_, to, _) -> {
-            if (to.equals(third)) throw new IOException("nobody reaches host 3");
-        };
-        newsroom.admin.removeHost(2);
-        var removal = new KeyDirectory(newsroom.admin.roster(), List.of());
-        newsroom.host(3).answer(first, new Request.PutDirectory(removal).toBytes());
-        Polling.await("host 3", () -> newsroom.listingAt(3).freshness() == Freshness.CAUGHT_UP);
         assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply")).isEqualTo(2);
-
-        newsroom.stop(2);
-        newsroom.publish();
-        var listings = new AtomicLong();
-        newsroom.network.tap = (from, _, request) -> {
-            if (from.equals(third) && newsroom.parse(request) instanceof Request.ListAll) listings.incrementAndGet();
-        };
-        Polling.await("host 3 to have read the handover twice", () -> {
-            newsroom.host(3).answer(first, new Request.Changed().toBytes());
-            return listings.get() > 2;
-        });
         return source;
     }
 
@@ -782,26 +769,11 @@ class LossWarningTest {
     void aHostWhoseRunKeepsChangingDoesNotKeepTwoOthersFromCounting(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
-            var runs = new AtomicLong();
-            newsroom.tamper(
-                    1,
-                    (_, honest) -> honest instanceof Response.Progress it
-                            ? new Response.Progress(it.chunks(), it.receipt(), runs.incrementAndGet())
-                            : honest);
+            signWithAnEarlierRun(newsroom, 1);
             // Host 3 has the tip from the others, and is never among the first two to sign.
-            newsroom.tamper(
-                    3,
-                    (request, honest) -> request instanceof Request.Put
-                            ? new Response.Refused(Response.Refusal.STORAGE_FAILED)
-                            : honest);
-            newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.GetProgress)
-                    LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
-            };
-            SourceSession visit = newsroom.visit(newsroom.newSource());
-            assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
-                            .copies())
-                    .isEqualTo(2);
+            newsroom.tamper(3, (request, honest) -> Wire.writesMail(request) ? Response.Declined.as(Refusal.Reason.FAILING) : honest);
+
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
         }
     }
 
@@ -812,44 +784,60 @@ class LossWarningTest {
     }
 
     private static void replaceFirstHost(FakeNewsroom newsroom) throws Exception {
-        newsroom.start(newsroom.admin.addHost());
-        newsroom.publish();
-        newsroom.awaitCaughtUp();
-        newsroom.admin.removeHost(1);
-        newsroom.publish();
         newsroom.stop(1);
+        newsroom.replace(1, Administration.Leaving.DEAD);
         newsroom.awaitCaughtUp();
     }
 
+    private static void snapshot(FakeNewsroom newsroom, int host, Path root) throws Exception {
+        newsroom.awaitCaughtUp();
+        newsroom.stop(host);
+        Disks.copy(newsroom.disk(host), root.resolve("snapshot-" + host));
+        newsroom.start(host);
+        newsroom.awaitCaughtUp();
+    }
+
+    private static void rollBack(FakeNewsroom newsroom, int host, Path root) throws Exception {
+        newsroom.stop(host);
+        Disks.wipe(newsroom.disk(host));
+        Disks.copy(root.resolve("snapshot-" + host), newsroom.disk(host));
+        newsroom.start(host);
+    }
+
+    /** It goes on running, and never hears that host 4 has its seat. */
     private static void removeFirstHostUnawares(FakeNewsroom newsroom, Path root) throws Exception {
-        newsroom.awaitCaughtUp();
-        newsroom.stop(2);
-        Disks.copy(newsroom.disk(2), root.resolve("before"));
-        newsroom.start(2);
-        newsroom.awaitCaughtUp();
-        cutOff(newsroom, 1);
-        newsroom.admin.removeHost(1);
-        newsroom.publish();
-        for (int host : List.of(2, 3))
-            Polling.await("host " + host, () -> newsroom.listingAt(host).freshness() == Freshness.CAUGHT_UP);
+        snapshot(newsroom, 2, root);
+        newsroom.cutOff(1);
+        Wire.awaitState(newsroom, newsroom.replace(1, Administration.Leaving.SEIZED), Standing.State.SERVING);
     }
 
-    /** Host 3 keeps silent, so host 2 forgets the removal with an old disk. It is left stopped, and has lost that too. */
-    private static void loseATipSharedWithIt(FakeNewsroom newsroom, Path root) throws Exception {
+    /** Host 2 forgets the removal with an old disk. It is left stopped, and has lost that too. */
+    private static void offerATipToBoth(FakeNewsroom newsroom, Path root) throws Exception {
         Disks.wipe(newsroom.disk(2));
-        Disks.copy(root.resolve("before"), newsroom.disk(2));
-        startSecondHostWithoutThird(newsroom);
-        assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 2")).isEqualTo(2);
+        Disks.copy(root.resolve("snapshot-2"), newsroom.disk(2));
+        startSecondHostAloneWithFirst(newsroom);
+
+        SourceSession.Sent sent = newsroom.visit(newsroom.newSource()).send("on hosts 1 and 2", List.of(), QUIET);
+        assertThat(sent.describe()).contains("not yet confirmed");
+
         newsroom.stop(1);
         newsroom.stop(2);
         Disks.wipe(newsroom.disk(2));
-        newsroom.network.tap = (_, _, _) -> {};
+        Wire.heal(newsroom);
     }
 
-    private static void startSecondHostWithoutThird(FakeNewsroom newsroom) throws Exception {
-        cutOff(newsroom, 3);
+    private static void assertNothingConfirmedIsLost(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
+        newsroom.awaitCaughtUp();
+        assertThat(newsroom.sync(desk)).isEmpty();
+    }
+
+    private static void startSecondHostAloneWithFirst(FakeNewsroom newsroom) throws Exception {
+        Set<Address> silent = Set.of(newsroom.key(3).address(), newsroom.key(4).address());
+        newsroom.network.tap = (from, to, _) -> {
+            if (silent.contains(from) || silent.contains(to)) throw new IOException("they are cut off");
+        };
         newsroom.start(2);
-        Polling.await("host 2", () -> newsroom.listingAt(2).freshness() != Freshness.STALE);
+        Polling.await("host 2", () -> newsroom.state(2) != Standing.State.STARTING);
     }
 
     private static void assertWarnedOfLostTip(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
@@ -859,12 +847,20 @@ class LossWarningTest {
         assertThat(warnings).contains(WARNING);
     }
 
-    private static void cutOff(FakeNewsroom newsroom, int host) throws Exception {
-        Address address = newsroom.key(host).address();
-        newsroom.network.tap = (from, to, _) -> {
-            if (from.equals(address) || to.equals(address)) throw new IOException("it is cut off");
-        };
+    /** Returns the desk, opened again. */
+    private static JournalistStore assertWarnedOnce(FakeNewsroom newsroom, JournalistStore desk, Path folder) throws Exception {
+        assertThat(newsroom.sync(desk)).containsExactly(WARNING);
+        desk.warnings().onShown(List.of(WARNING));
+        desk.close();
+        JournalistStore again = newsroom.unlock(folder);
+        assertThat(newsroom.sync(again)).isEmpty();
+        return again;
     }
+
+    private static boolean saysMayHaveLost(String warning) {
+        return warning.contains("they may have lost messages and replies");
+    }
+
 
     private static void damageBodies(Path file) throws Exception {
         try (var database = DriverManager.getConnection("jdbc:sqlite:" + file);
@@ -873,25 +869,17 @@ class LossWarningTest {
         }
     }
 
-    private static void loseDisks(FakeNewsroom newsroom, int... hosts) throws Exception {
-        for (int host : hosts) newsroom.stop(host);
-        for (int host : hosts) Disks.wipe(newsroom.disk(host));
-        for (int host : hosts) newsroom.start(host);
+
+    private static void claimUnbrokenSince(FakeNewsroom newsroom, int host, long time) throws Exception {
+        newsroom.tamperWithEnvelopes(host, (_, honest) -> {
+            Standing it = honest.standing();
+            return new Response.Envelope(new Standing(it.view(), it.state(), time, it.founding(), it.hasAllChunks(), it.percentFull()), honest.response());
+        });
     }
 
-    private static void claim(FakeNewsroom newsroom, int host, Lineage lineage) throws Exception {
-        newsroom.tamper(
-                host,
-                (_, honest) -> honest instanceof Response.Listing page
-                        ? new Response.Listing(
-                                page.next(),
-                                page.more(),
-                                page.freshness(),
-                                lineage,
-                                page.percentFull(),
-                                page.directoryDigest(),
-                                page.entries(),
-                                page.deletions())
-                        : honest);
+    private static void signWithAnEarlierRun(FakeNewsroom newsroom, int host) throws Exception {
+        Standing earlier = newsroom.host(host).store().standing();
+        restart(newsroom, host);
+        newsroom.tamperWithEnvelopes(host, (_, honest) -> honest.response() instanceof Response.Holdings ? new Response.Envelope(earlier, honest.response()) : honest);
     }
 }

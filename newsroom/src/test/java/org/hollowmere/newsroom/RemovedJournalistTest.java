@@ -25,8 +25,8 @@ import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
@@ -87,29 +87,26 @@ class RemovedJournalistTest {
 
     @Test
     void aHostCannotHideARemovalDuringTheUploadWithoutAWarning(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             hireAdaAndBen(newsroom);
-            KeyDirectory old = newsroom.dial().directory(9);
+            Response old = Wire.directoryNow(newsroom);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             var first = new AtomicBoolean(true);
-            newsroom.network.tap = (_, _, request) -> {
-                if (!(newsroom.parse(request) instanceof Request.PutChunk) || !first.getAndSet(false)) return;
-                assertThatCode(() -> {
-                            removeBen(newsroom);
-                            newsroom.stop(2);
-                            newsroom.tamper(
-                                    1,
-                                    (asked, honest) -> asked instanceof Request.GetDirectory
-                                            ? new Response.Published(Freshness.CAUGHT_UP, 0, old)
-                                            : honest);
-                        })
-                        .doesNotThrowAnyException();
-            };
-            List<Attachment> files = List.of(InMemory.random("a", 100));
-            assertThatThrownBy(() -> visit.send("tip", files, QUIET))
+            // Host 2 comes back with a disk from before the removal, and host 3 is down.
+newsroom.network.tap = (_, _, request) -> {
+if (!(newsroom.parse(request) instanceof Request.PutChunk) || !first.getAndSet(false)) return;
+assertThatCode(() -> {
+  removeBen(newsroom);
+  Wire.stopOneAndRestartAnother(newsroom);
+  for (int host = 1; host <= 2; host++) Wire.showDirectory(newsroom, host, old);
+}).doesNotThrowAnyException();
+};
+List<Attachment> files = List.of(InMemory.random("a", 100));
+
+assertThatThrownBy(() -> visit.send("tip", files, QUIET))
                     .hasMessageContaining(Text.of("source_one_roster"));
 
-            newsroom.start(2);
+            newsroom.start(3);
             newsroom.awaitCaughtUp();
             assertThat(visit.send("tip", files, QUIET).readers()).containsExactly("Ada");
         }
@@ -121,15 +118,8 @@ class RemovedJournalistTest {
             hireAdaAndBen(newsroom);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             var failing = new AtomicBoolean(true);
-            for (int number = 1; number <= 2; number++) {
-                var host = newsroom.host(number);
-                newsroom.network.services.put(
-                        newsroom.key(number).address(),
-                        (caller, request) -> failing.get() && newsroom.parse(request) instanceof Request.Put
-                                ? new Response.Refused(Response.Refusal.FULL).toBytes()
-                                : host.answer(caller, request));
-            }
-            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
+Wire.tamperWithAll(newsroom, (request, honest) -> failing.get() && Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
+assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
                     .hasMessageStartingWith(Text.of("problem_full"));
             failing.set(false);
             removeBen(newsroom);
@@ -140,19 +130,18 @@ class RemovedJournalistTest {
 
     @Test
     void aTipThatHadArrivedIsNeitherOfferedAgainNorDoubled(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             hireAdaAndBen(newsroom);
             SourceSession visit = newsroom.visit(newsroom.newSource());
-            newsroom.stop(2);
-            visit.allowProvisional(true);
+            Wire.leaveOneWriter(newsroom, 2);
             assertThat(visit.send("tip", List.of(), QUIET).copies()).isOne();
-            newsroom.start(2);
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
             removeBen(newsroom);
 
             var offered = new AtomicBoolean();
             newsroom.network.tap =
-                    (_, _, request) -> offered.compareAndSet(false, newsroom.parse(request) instanceof Request.Put);
+                    (_, _, request) -> offered.compareAndSet(false, Wire.writesMail(newsroom.parse(request)));
             assertThat(visit.send("tip", List.of(), QUIET).copies()).isEqualTo(2);
             assertThat(offered).isFalse();
             assertThat(newsroom.itemsAt(1)).hasSize(1);
@@ -161,11 +150,11 @@ class RemovedJournalistTest {
 
     @Test
     void aWarningThatIsNewStopsOneTry(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             hireAdaAndBen(newsroom);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             assertThat(visit.rosterWarning()).isEmpty();
-            newsroom.stop(2);
+            Wire.stopOneAndRestartAnother(newsroom);
 
             assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
                     .hasMessageContaining(Text.of("source_one_roster"));
@@ -178,32 +167,74 @@ class RemovedJournalistTest {
     void aHostThatShowsTheRosterOfItsTimeAloneIsNotBelieved(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             hireAdaAndBen(newsroom);
-            newsroom.stop(2);
-            newsroom.admin.removeHost(2);
-            newsroom.publish();
-            KeyDirectory old = newsroom.dial().directory(9);
-            newsroom.start(newsroom.admin.addHost());
+            Response old = Wire.directoryNow(newsroom);
             removeBen(newsroom);
-            newsroom.awaitCaughtUp();
-            newsroom.stop(3);
-            newsroom.tamper(
-                    1,
-                    (request, honest) -> request instanceof Request.GetDirectory
-                            ? new Response.Published(Freshness.CAUGHT_UP, 0, old)
-                            : honest);
+            Wire.showDirectory(newsroom, 1, old);
 
+            newsroom.cutOff(2);
+            assertThatThrownBy(() -> newsroom.dial().viewDirectory(1)).hasMessageStartingWith(Text.of("problem_one_host"));
+
+            // Nor are two, by someone whose invitation is newer.
+            newsroom.admin.renew(35, 30);
+            Wire.heal(newsroom);
+            Wire.showDirectory(newsroom, 2, old);
             Invitation newer = Invitation.parse(newsroom.admin.invite(List.of()).link());
             assertThatThrownBy(() -> new HostGroup(newsroom.network.join(), newer).viewDirectory(1))
                     .hasMessageStartingWith(Text.of("problem_old_roster"));
-            assertThat(newsroom.visit(newsroom.newSource()).rosterWarning()).hasValue(Text.of("source_only_host"));
         }
+    }
+
+    @Test
+    void aHiringThatOneHostShowsIsGivenToTheOthersBeforeATipIsSealedToIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            Seed mallory = abandonAHiringAtTheFirstHost(newsroom);
+
+            assertThat(newsroom.visit(newsroom.newSource()).send("tip", List.of(), QUIET).readers()).containsExactly("Ada", "Mallory");
+
+            newsroom.stop(1);
+            assertThat(newsroom.dial().directory(0).roster().journalist(JournalistId.of(mallory))).isPresent();
+        }
+    }
+
+    @Test
+    void andNoneIsIfTheyDoNotTakeIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            var _ = abandonAHiringAtTheFirstHost(newsroom);
+            Address first = newsroom.key(1).address();
+            newsroom.network.tap = (_, to, request) -> {
+                if (!to.equals(first) && Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.ROSTER_ENTRY)) throw new IOException("cut");
+            };
+
+            assertThat(newsroom.visit(newsroom.newSource()).send("tip", List.of(), QUIET).readers()).containsExactly("Ada");
+        }
+    }
+
+    /** It lists the hiring and a prekey for readers, and stores neither, so that no host can copy them. */
+    private static Seed abandonAHiringAtTheFirstHost(FakeNewsroom newsroom) throws Exception {
+        var random = new SecureRandom();
+        Seed key = Seed.generate(random);
+        newsroom.admin.addJournalist(new Journalist(JournalistId.of(key), "Mallory"));
+        RosterEntry hiring = newsroom.admin.roster().hiringOf(JournalistId.of(key)).orElseThrow();
+        NewsroomId id = newsroom.invitation.newsroom();
+        int week = Days.week(Days.of(newsroom.network.now()));
+        var prekey = WeeklyPrekey.sign(id, key, week, 0, new DecryptionKey(Seed.generate(random)).publicKey());
+        List<Listed> extra = Stream.of(new NewsroomRecord.OfRoster(hiring), new NewsroomRecord.Prekey(hiring, prekey))
+                .map(new Records(id)::entryOf)
+                .map(entry -> new Listed(1, entry.id(), entry.version(), entry.bytes()))
+                .toList();
+        newsroom.tamper(1, (request, honest) -> Wire.readsDirectory(request) && honest instanceof Response.Listing page
+                ? new Response.Listing(Stream.concat(page.lines().stream(), extra.stream()).toList(), page.next(), page.more())
+                : honest);
+        return key;
     }
 
     @Test
     void aReplyFromSomeoneWhoJoinedDuringTheVisitIsShown(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
-            KeyDirectory withoutBen = newsroom.dial().directory(9);
+            Response withoutBen = Wire.directoryNow(newsroom);
             JournalistStore ben = newsroom.hire("Ben");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
@@ -212,9 +243,9 @@ class RemovedJournalistTest {
             var listed = new AtomicBoolean();
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(host, (request, honest) -> {
-                    if (request instanceof Request.ListBoxes) listed.set(true);
-                    return request instanceof Request.GetDirectory && !listed.get()
-                            ? new Response.Published(Freshness.CAUGHT_UP, 0, withoutBen)
+                    if (Wire.listsBoxes(request)) listed.set(true);
+                    return Wire.readsDirectory(request) && !listed.get()
+                            ? withoutBen
                             : honest;
                 });
             }
@@ -376,7 +407,7 @@ class RemovedJournalistTest {
 
     @Test
     void aRecoveryWhileAHostIsDownIsNotCalledComplete(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ben = newsroom.hire("Ben");
             JournalistStore ada = newsroom.hire("Ada");
             removeBen(newsroom);
@@ -385,35 +416,37 @@ class RemovedJournalistTest {
         }
     }
 
+    /** Host 1 goes back to a disk that knows of neither removal, while the host that was replaced comes back. */
     @Test
-    @ExpectedToFail("S31: a host with an old disk believes a host that was removed since")
     void aRemovedHostCannotReleaseAProvisionalTipToThem(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ben = hireAdaAndBen(newsroom);
+            newsroom.awaitCaughtUp();
             newsroom.stop(1);
             Disks.copy(newsroom.disk(1), root.resolve("old"));
             newsroom.start(1);
+            newsroom.awaitCaughtUp();
             newsroom.stop(2);
-            newsroom.start(newsroom.admin.addHost());
-            newsroom.admin.removeHost(2);
+            int successor = newsroom.replace(2, Administration.Leaving.DEAD);
             removeBen(newsroom);
             newsroom.awaitCaughtUp();
-            newsroom.stop(3);
-            newsroom.stop(1);
+            for (int host : List.of(1, 3, successor)) newsroom.stop(host);
             Disks.wipe(newsroom.disk(1));
             Disks.copy(root.resolve("old"), newsroom.disk(1));
             newsroom.start(1);
+            newsroom.start(2);
+            for (int host = 1; host <= 2; host++) Wire.awaitState(newsroom, host, Standing.State.CATCHING_UP);
+
             HostGroup hosts = newsroom.dial();
             var visit = new SourceSession(hosts, hosts.viewDirectory(1), newsroom.newSource());
+            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET)).hasMessageStartingWith(Text.of("problem_unchecked_roster"));
             visit.allowProvisional(true);
-            visit.send("tip", List.of(), QUIET);
+            assertThat(visit.send("tip", List.of(), QUIET).isConfirmed()).isFalse();
 
-            newsroom.start(2);
-            Polling.await(
-                    "host 1 to trust it",
-                    () -> newsroom.dial().viewDirectory(0).hostsCaughtUp().size() == 2);
-            var _ = catchThrowable(() -> newsroom.sync(ben));
-            assertThat(FakeNewsroom.texts(ben)).isEmpty();
+            assertThatThrownBy(() -> newsroom.sync(ben)).hasMessageStartingWith(Text.of("problem_catching_up"));
+            var credential = Credential.sign(ben.profile().key(), hosts.network().address(), hosts.newsroom());
+            Patience patience = Patience.all(newsroom.network.timeouts.straggler());
+            assertThat(hosts.client().read(Records.letters(), Encoding.bytesOf(credential::write), Cursor.START, _ -> true, patience).found()).isEmpty();
         }
     }
 

@@ -10,7 +10,7 @@ import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
@@ -134,7 +134,7 @@ class ReplyOrderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/unseen-reply-shown-last.md")
+    
     void soIsASourceWhoHasDeletedTheFirstReplyOfThatNumber() throws Exception {
         reply(ada, "first");
         SourceSession visit = newsroom.visit(source);
@@ -145,6 +145,27 @@ class ReplyOrderTest {
         assertThat(newsroom.visit(source).read())
                 .matches(read -> read.warnings().contains(orderWarning(read))
                         || read.replies().getLast().letter().text().equals("third"));
+    }
+
+    @Test
+    void aReplyFollowsOneThatWasConfirmedByAHostThatIsNowAway(@TempDir Path other) throws Exception {
+        try (var three = new FakeNewsroom(other, 3)) {
+            JournalistStore cy = three.hire("Cy");
+            JournalistStore di = three.hire("Di");
+            SourceKeys writer = three.newSource();
+            three.send(writer, "tip");
+            three.sync(cy);
+            three.sync(di);
+            three.cutOff(2);
+            three.connect(cy).reply(writer.thread().id(), "first");
+            three.cutOff(1);
+            three.connect(di).reply(writer.thread().id(), "second");
+            Wire.heal(three);
+            three.awaitCaughtUp();
+
+            assertThat(three.replies(writer)).containsExactly("Cy: first", "Di: second");
+            assertThat(three.visit(writer).read().warnings()).isEmpty();
+        }
     }
 
     private static String orderWarning(SourceThread read) {
@@ -160,7 +181,7 @@ class ReplyOrderTest {
 
     private void replyWithoutFetching(JournalistStore desk, String text) throws Exception {
         newsroom.network.tap = (_, _, request) -> {
-            if (newsroom.parse(request) instanceof Request.ListLetters) throw new IOException("cut");
+            if (Wire.listsLetters(newsroom.parse(request))) throw new IOException("cut");
         };
         reply(desk, text);
         newsroom.network.tap = (_, _, _) -> {};

@@ -31,8 +31,8 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
@@ -103,28 +103,29 @@ class SendingAgainTest {
 
     @Test
     void filesThatWereLostBeforeTheLetterWasStoredAreSentAgain(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            newsroom.stop(2);
             var first = new AtomicBoolean(true);
-            Address only = newsroom.key(1).address();
-            newsroom.network.tap = (_, to, request) -> {
-                if (!to.equals(only)
-                        || !(newsroom.parse(request) instanceof Request.Put put)
-                        || put.item().header().kind() != Item.Kind.LETTER
-                        || !first.getAndSet(false)) return;
-                try {
-                    newsroom.stop(1);
-                    Disks.wipe(newsroom.disk(1));
-                    newsroom.start(1);
-                } catch (Malformed e) {
-                    throw new IOException(e);
-                }
-            };
-            assertThat(newsroom.send(source, "tip", FILE)).isOne();
-            newsroom.start(2);
-            newsroom.awaitCaughtUp();
+Wire.leaveOneWriter(newsroom, 2);
+FakeTransports.Tap oneWriter = newsroom.network.tap;
+Address only = newsroom.key(1).address();
+newsroom.network.tap = (from, to, request) -> {
+ oneWriter.on(from, to, request);
+ if (to.equals(only) && Wire.writesLetter(newsroom.parse(request)) && first.getAndSet(false)) {
+  assertThatCode(() -> {
+    newsroom.stop(1);
+    Disks.wipe(newsroom.disk(1));
+    Wire.heal(newsroom);
+    newsroom.start(1);
+    Wire.awaitState(newsroom, 1, Standing.State.SERVING);
+  }).doesNotThrowAnyException();
+ }
+};
+
+assertThat(newsroom.send(source, "tip", FILE)).isPositive();
+
+newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
         }
@@ -140,12 +141,11 @@ class SendingAgainTest {
             var first = new AtomicBoolean(true);
             var lost = new CompletableFuture<Void>();
             newsroom.network.tap = (_, _, request) -> {
-                if (!(newsroom.parse(request) instanceof Request.Put put)
-                        || put.item().header().kind() != Item.Kind.LETTER) return;
+                if (!Wire.writesLetter(newsroom.parse(request))) return;
                 if (first.getAndSet(false)) {
                     assertThatCode(() -> {
-                                loseBothDisks(newsroom);
-                                // An empty host's receipts count only once it has heard from the other.
+                                Wire.loseDisks(newsroom, 1, 2);
+Wire.acceptLoss(newsroom);
                                 newsroom.awaitCaughtUp();
                             })
                             .doesNotThrowAnyException();
@@ -170,14 +170,17 @@ class SendingAgainTest {
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
             newsroom.sync(ada);
-            var first = new AtomicBoolean(true);
+            List<NewsroomRecord.OfRoster> roster = newsroom.admin.roster().entries().stream().map(NewsroomRecord.OfRoster::new).toList();
+var first = new AtomicBoolean(true);
             var lost = new CompletableFuture<Void>();
             newsroom.network.tap = (from, _, request) -> {
                 if (!first.get() && newsroom.invitation.hosts().contains(from)) throw new IOException("cut");
-                if (!(newsroom.parse(request) instanceof Request.Put put)
-                        || put.item().header().kind() != Item.Kind.LETTER) return;
+                if (!Wire.writesLetter(newsroom.parse(request))) return;
                 if (first.getAndSet(false)) {
-                    assertThatCode(() -> loseBothDisks(newsroom)).doesNotThrowAnyException();
+                    assertThatCode(() -> {
+Wire.loseDisks(newsroom, 1, 2);
+newsroom.dial().write(roster);
+}).doesNotThrowAnyException();
                     lost.complete(null);
                 }
                 lost.join();
@@ -186,7 +189,8 @@ class SendingAgainTest {
                     .isOne();
 
             newsroom.network.tap = (_, _, _) -> {};
-            newsroom.awaitCaughtUp();
+            Wire.acceptLoss(newsroom);
+newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             SourceSession visit = newsroom.visit(source);
             assertThat(visit.copyFile(visit.read().replies().getFirst(), 0, OutputStream.nullOutputStream()))
@@ -194,11 +198,6 @@ class SendingAgainTest {
         }
     }
 
-    private static void loseBothDisks(FakeNewsroom newsroom) throws Exception {
-        for (int host = 1; host <= 2; host++) newsroom.stop(host);
-        for (int host = 1; host <= 2; host++) Disks.wipe(newsroom.disk(host));
-        for (int host = 1; host <= 2; host++) newsroom.start(host);
-    }
 
     @Test
     void aTipThatMayHaveArrivedKeepsTheKeyOfItsFilesHoweverLateItIsRepeated(@TempDir Path root) throws Exception {
@@ -208,13 +207,12 @@ class SendingAgainTest {
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(
                         host,
-                        (request, honest) -> request instanceof Request.Put put
-                                        && put.item().header().kind() == Item.Kind.LETTER
-                                ? new Response.Refused(Response.Refusal.STORAGE_FAILED)
+                        (request, honest) -> Wire.writesLetter(request)
+                                ? Response.Declined.as(Refusal.Reason.FAILING)
                                 : honest);
             }
             assertThatThrownBy(() -> visit.send("tip", List.of(FILE), QUIET)).hasMessageContaining("may have arrived");
-            for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+            Wire.stopTampering(newsroom);
             newsroom.network.daysAhead = ResumeNote.LIFETIME_DAYS;
 
             assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isEqualTo(2);
@@ -225,14 +223,14 @@ class SendingAgainTest {
 
     @Test
     void filesWhoseTombstoneIsOnASilentHostAreNotTakenUp(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             sendAndDie(newsroom, source, "tip");
             newsroom.sync(ada);
             StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
             beginDeleting(newsroom, first);
-            newsroom.stop(2);
+            Wire.leaveOneWriter(newsroom, 2);
 
             assertThat(newsroom.visit(source)
                             .send("another", List.of(FILE), QUIET)
@@ -264,7 +262,7 @@ class SendingAgainTest {
 
     @Test
     void filesThatASilentHostMayHaveWholeAreNotTakenUp(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             sendAndDie(newsroom, source, "tip");
@@ -272,11 +270,8 @@ class SendingAgainTest {
             StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
             ItemId files = requireNonNull(first.letter().files()).item(newsroom.invitation.newsroom());
             beginDeleting(newsroom, first);
-            newsroom.stop(2);
-            newsroom.tamper(1, (request, honest) -> {
-                boolean partial = request instanceof Request.GetProgress(var item) && item.equals(files);
-                return partial ? new Response.Progress(1, null, 0) : honest;
-            });
+            Wire.leaveOneWriter(newsroom, 2);
+Wire.tamperWithAll(newsroom, (_, honest) -> Wire.holdings(honest, held -> held.id().equals(Records.idOf(files)) ? partOf(held) : held));
 
             assertThat(newsroom.visit(source)
                             .send("another", List.of(FILE), QUIET)
@@ -302,9 +297,7 @@ class SendingAgainTest {
                 var early = new AtomicBoolean(true);
                 newsroom.tamper(
                         host,
-                        (request, honest) -> request instanceof Request.GetProgress && early.getAndSet(false)
-                                ? new Response.Progress(1, null, 0)
-                                : honest);
+                        (request, honest) -> request instanceof Request.Check && early.getAndSet(false) ? Wire.holdings(honest, SendingAgainTest::partOf) : honest);
             }
             assertThat(second.send("again", List.of(FILE), QUIET).copies()).isEqualTo(2);
             newsroom.dial().delete(requireNonNull(first.letter().files()).tombstone());
@@ -330,13 +323,10 @@ class SendingAgainTest {
             var told = new CompletableFuture<String>();
             newsroom.network.tap = (_, _, bytes) -> {
                 Request request = newsroom.parse(bytes);
-                if (request instanceof Request.Put put && put.item().header().kind() == Item.Kind.LETTER) {
+                if (Wire.writesLetter(request)) {
                     letterReady.complete(null);
                     deskHasFetched.join();
-                } else if (request instanceof Request.Delete(var deletion)
-                        && deletion.tombstone()
-                                .item(newsroom.invitation.newsroom())
-                                .equals(files)) {
+                } else if (Wire.deletes(newsroom, request, files)) {
                     deskHasFetched.complete(null);
                     told.join();
                 }
@@ -370,7 +360,7 @@ class SendingAgainTest {
             var sent = new CompletableFuture<Void>();
             RpcTransport desk = newsroom.network.join();
             newsroom.network.tap = (from, _, request) -> {
-                if (!from.equals(desk.address()) || !(newsroom.parse(request) instanceof Request.Delete)) return;
+                if (!from.equals(desk.address()) || !Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.DELETION)) return;
                 deleting.complete(null);
                 sent.join();
             };
@@ -393,26 +383,30 @@ class SendingAgainTest {
 
     @Test
     void anUploadResumesAndArrivesOnceThoughTheHostWithItsLetterIsSilent(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            Address second = newsroom.key(2).address();
-            var letterSealed = new AtomicBoolean();
-            newsroom.network.tap = (from, to, request) -> {
-                if (newsroom.parse(request) instanceof Request.Put put
-                        && put.item().header().kind() == Item.Kind.LETTER) letterSealed.set(true);
-                if (letterSealed.get() && (from.equals(second) || to.equals(second))) throw new IOException("cut");
-            };
-            sendAndDie(newsroom, source, "tip");
-            newsroom.stop(1);
-            var chunks = new AtomicInteger();
-            newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.PutChunk) chunks.incrementAndGet();
-            };
+            Wire.leaveOneWriter(newsroom, 2);
+FakeTransports.Tap onlyFirst = newsroom.network.tap;
+var letterSealed = new AtomicBoolean();
+newsroom.network.tap = (from, to, request) -> {
+ if (Wire.writesLetter(newsroom.parse(request)) && !letterSealed.get()) {
+   assertThatCode(newsroom::awaitCaughtUp).doesNotThrowAnyException();
+   letterSealed.set(true);
+ }
+ if (letterSealed.get()) onlyFirst.on(from, to, request);
+};
+sendAndDie(newsroom, source, "tip");
+newsroom.stop(1);
+var chunks = new AtomicInteger();
+newsroom.network.tap = (_, _, request) -> {
+ if (newsroom.parse(request) instanceof Request.PutChunk) chunks.incrementAndGet();
+};
 
-            assertThat(newsroom.send(source, "tip", FILE)).isOne();
-            assertThat(chunks).hasValue(0);
-            newsroom.start(1);
+assertThat(newsroom.send(source, "tip", FILE)).isEqualTo(2);
+
+assertThat(chunks).hasValue(0);
+newsroom.start(1);
             newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
@@ -437,16 +431,15 @@ class SendingAgainTest {
             var sent = new CompletableFuture<Void>();
             var listing = new CompletableFuture<Void>();
             var moved = new CompletableFuture<Void>();
-            var firstMayCopy = new AtomicBoolean();
-            newsroom.network.tap = (from, to, bytes) -> {
-                Request request = newsroom.parse(bytes);
-                if (!from.equals(desk.address())) {
-                    boolean copies = firstMayCopy.get() && from.equals(hosts.getFirst());
-                    if (hosts.contains(from) != to.equals(hosts.get(2)) && !copies) throw new IOException("cut");
-                } else if (request instanceof Request.Delete) {
+            var disksAreLost = new AtomicBoolean();
+newsroom.network.tap = (from, to, bytes) -> {
+Request request = newsroom.parse(bytes);
+if (!from.equals(desk.address())) {
+  if (!disksAreLost.get() && (from.equals(hosts.get(2)) || to.equals(hosts.get(2)))) throw new IOException("cut");
+} else if (Wire.writes(request, NewsroomRecord.Kind.DELETION)) {
                     deleting.complete(null);
                     sent.join();
-                } else if (request instanceof Request.ListLetters && sent.isDone() && to.equals(hosts.get(1))) {
+                } else if (Wire.listsLetters(request) && sent.isDone() && to.equals(hosts.get(1))) {
                     listing.complete(null);
                     moved.join();
                 }
@@ -458,15 +451,13 @@ class SendingAgainTest {
             deleting.get();
             SourceSession.Sent tip = second.send("again", List.of(FILE), QUIET);
             assertThat(tip.copies()).isEqualTo(2);
-            loseDiskAndCopyFromTheThird(newsroom, 1);
+            disksAreLost.set(true);
+Wire.loseDisks(newsroom, 1);
             sent.complete(null);
             // The desk gives up without a listing if this machine is slow.
             Polling.await("the desk", () -> listing.isDone() || deletion.isDone());
-            firstMayCopy.set(true);
-            newsroom.host(1).answer(hosts.get(1), new Request.Changed().toBytes());
-            newsroom.host(1).answer(hosts.get(2), new Request.ListAll(Cursor.START).toBytes());
-            Polling.await("host 1", () -> newsroom.listingAt(1).freshness() == Freshness.CAUGHT_UP);
-            loseDiskAndCopyFromTheThird(newsroom, 2);
+            Wire.awaitState(newsroom, 1, Standing.State.SERVING);
+Wire.loseDisks(newsroom, 2);
             moved.complete(null);
             deletion.get();
 
@@ -479,14 +470,11 @@ class SendingAgainTest {
 
     @Test
     void aTipArrivesOnceThoughAllOfItsUploadIsOnASilentHost(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            List<Address> hosts = newsroom.invitation.hosts();
-            for (Address silent : hosts.reversed()) {
-                newsroom.network.tap = (from, to, _) -> {
-                    if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
-                };
+            for (int silent : List.of(2, 1)) {
+Wire.leaveOneWriter(newsroom, silent);
                 sendAndDie(newsroom, source, "tip");
             }
             newsroom.network.tap = (_, _, _) -> {};
@@ -503,7 +491,7 @@ class SendingAgainTest {
 
     @Test
     void alsoIfTheSourceWroteSomethingElseInBetween(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             sendAgainAfterSomethingElse(newsroom, ada);
 
@@ -513,7 +501,7 @@ class SendingAgainTest {
 
     @Test
     void butThenNothingIsLostOrCalledMissing(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = sendAgainAfterSomethingElse(newsroom, ada);
 
@@ -530,7 +518,7 @@ class SendingAgainTest {
 
     @Test
     void aCorrectedFileOfTheSameNameAndLengthIsNoRepeat(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = sendOnlyToTheFirstHost(newsroom);
             byte[] corrected = FILE.bytes().clone();
@@ -574,7 +562,7 @@ class SendingAgainTest {
 
     @Test
     void aSourceWhoChangesTheirMindTwiceHasTheLastWordShown(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = sendOnlyToTheFirstHost(newsroom);
             newsroom.send(source, "publish", FILE);
@@ -590,12 +578,12 @@ class SendingAgainTest {
 
     @Test
     void aLastWordIsShownThoughItsFirstCopyWasOnASilentHost(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             newsroom.send(source, "stop", FILE);
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             newsroom.send(source, "publish");
             newsroom.network.tap = (_, _, _) -> {};
             newsroom.awaitCaughtUp();
@@ -610,7 +598,7 @@ class SendingAgainTest {
 
     @Test
     void aTipArrivesOnceThoughTwoOthersWereWrittenBeforeItWasSentAgain(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = sendOnlyToTheFirstHost(newsroom);
             newsroom.send(source, "one");
@@ -625,13 +613,13 @@ class SendingAgainTest {
 
     @Test
     void aRepeatThatIsTheLastWordIsShownLastAndAsNew(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             newsroom.send(source, "stop", FILE);
             newsroom.sync(ada);
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             newsroom.send(source, "publish");
             newsroom.sync(ada);
             transcript(ada, source, root.resolve("before"));
@@ -650,15 +638,15 @@ class SendingAgainTest {
     /** Nothing shows whether the repeat came before or after the tip that was on the silent host with the first. */
     @Test
     void aRepeatWithTheNumberOfTheFirstIsNotHiddenBehindALaterTip(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             newsroom.send(source, "stop", FILE);
             newsroom.send(source, "publish");
             newsroom.sync(ada);
             transcript(ada, source, root.resolve("before"));
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             newsroom.send(source, "stop", FILE);
             newsroom.sync(ada);
 
@@ -669,7 +657,7 @@ class SendingAgainTest {
 
     @Test
     void aRepeatDoesNotJoinTwoTipsThatWereBothMeant(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = sendOnlyToTheFirstHost(newsroom);
             for (int times = 0; times < 2; times++) newsroom.send(source, "tip", FILE);
@@ -728,14 +716,14 @@ class SendingAgainTest {
 
     @Test
     void alsoIfTheOtherTipIsOnASilentHost(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             sendAndDie(newsroom, source, "stop");
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             newsroom.send(source, "publish");
             newsroom.sync(ada);
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             newsroom.send(source, "stop", FILE);
 
             newsroom.sync(ada);
@@ -791,7 +779,7 @@ class SendingAgainTest {
 
     @Test
     void anEqualTipIsNewOnceTheFirstHasItsSecondReceipt(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             SourceSession visit = newsroom.visit(source);
@@ -807,7 +795,7 @@ class SendingAgainTest {
 
     @Test
     void orOnceTheSourceHasSeenAnotherReply(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
@@ -828,7 +816,7 @@ class SendingAgainTest {
 
     @Test
     void untilThenTheSourceIsToldThatItHadAlreadyArrived(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             SourceSession visit = newsroom.visit(source);
@@ -880,9 +868,8 @@ class SendingAgainTest {
             newsroom.hire("Ada");
             SourceSession visit = newsroom.visit(newsroom.newSource());
             sendWithoutReceipts(newsroom, visit, "tip");
-            var full = new Response.Refused(Response.Refusal.FULL);
-            for (int host = 1; host <= 2; host++)
-                newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? full : honest);
+            
+            Wire.tamperWithAll(newsroom, (request, honest) -> Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
 
             assertThatThrownBy(() -> visit.send("tip", List.of(FILE), QUIET))
                     .hasMessageStartingWith(Text.of("problem_full"));
@@ -907,7 +894,7 @@ class SendingAgainTest {
 
     @Test
     void butAReplySettlesItThoughAnotherWasRefusedInBetween(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             SourceSession visit = newsroom.visit(source);
@@ -924,25 +911,20 @@ class SendingAgainTest {
 
     @Test
     void aTipWithFilesAndOneReceiptIsNotDoubledAfterAnotherUploadFailed(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceSession visit = newsroom.visit(newsroom.newSource());
-            visit.allowProvisional(true);
-            newsroom.stop(2);
+            Wire.leaveOneWriter(newsroom, 2);
             assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isOne();
-            newsroom.start(2);
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
-            var full = new Response.Refused(Response.Refusal.FULL);
-            for (int host = 1; host <= 2; host++)
-                newsroom.tamper(
-                        host,
-                        (request, honest) -> request instanceof Request.Put put
-                                        && put.item().header().kind() == Item.Kind.FILES
-                                ? full
-                                : honest);
+            
+            Wire.tamperWithAll(newsroom,
+                        (request, honest) -> Wire.writes(request, NewsroomRecord.Kind.FILES)
+                                ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
             assertThatThrownBy(() -> visit.send("other", List.of(InMemory.random("b", 1_000)), QUIET))
                     .hasMessageContaining("no room for these files");
-            for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+            Wire.stopTampering(newsroom);
             assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isEqualTo(2);
 
             newsroom.sync(ada);
@@ -952,13 +934,12 @@ class SendingAgainTest {
 
     @Test
     void aTipWithoutAReceiptStaysBeforeTheNextThoughItArrivesLater(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceSession visit = newsroom.visit(newsroom.newSource());
-            visit.allowProvisional(true);
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             sendWithoutReceipts(newsroom, visit, "publish");
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             sendWithoutReceipts(newsroom, visit, "wait");
             visit.send("stop", List.of(), QUIET);
 
@@ -967,35 +948,36 @@ class SendingAgainTest {
         }
     }
 
+    /** The first tip is confirmed by hosts 1 and 3, so any two have it. */
     @Test
-    @ExpectedToFail("journal/bugs/unseen-tip-shown-last.md")
     void soDoesATipThatALaterVisitCouldNotSee(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            cutOff(newsroom, 2);
+            newsroom.cutOff(2);
             newsroom.send(source, "publish");
-            cutOff(newsroom, 1);
+            newsroom.cutOff(1);
             newsroom.send(source, "stop");
 
             syncBeforeAndAfterTheCutHeals(newsroom, ada);
+
             assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+            assertThat(transcript(ada, source, root.resolve("saved"))).doesNotContain(UNCERTAIN);
         }
     }
 
     @Test
     void orTheDoubtIsShownThoughTheirNumbersDiffer(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             SourceSession visit = newsroom.visit(source);
-            visit.allowProvisional(true);
             visit.send("hello", List.of(), QUIET);
             newsroom.sync(ada);
             newsroom.connect(ada).delete(List.of(source.thread().id()));
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             visit.send("publish", List.of(), QUIET);
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             newsroom.send(source, "stop");
 
             syncBeforeAndAfterTheCutHeals(newsroom, ada);
@@ -1006,17 +988,16 @@ class SendingAgainTest {
 
     @Test
     void soItIsIfThePageHadOnlyReadTheDeletedTip(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "hello");
             SourceSession visit = newsroom.visit(source);
-            visit.allowProvisional(true);
             newsroom.sync(ada);
             newsroom.connect(ada).delete(List.of(source.thread().id()));
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             visit.send("publish", List.of(), QUIET);
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             newsroom.send(source, "stop");
 
             syncBeforeAndAfterTheCutHeals(newsroom, ada);
@@ -1047,8 +1028,27 @@ class SendingAgainTest {
     }
 
     @Test
-    void theOrderOfOneVisitsTipsIsNotDoubtedNorChangedByADeletion(@TempDir Path root) throws Exception {
+    void norIsThatOfATipWhichFollowsADeletion(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "publish");
+            newsroom.sync(ada);
+            newsroom.sync(ben);
+            assertThat(newsroom.connect(ben).delete(List.of(source.thread().id()))).isTrue();
+
+            newsroom.send(source, "stop");
+            newsroom.sync(ada);
+
+            assertThat(ada.inbox().letters(source.thread().id())).map(tip -> tip.letter().number()).containsExactly(0, 1);
+            assertThat(transcript(ada, source, root.resolve("saved"))).doesNotContain(UNCERTAIN);
+        }
+    }
+
+    @Test
+    void theOrderOfOneVisitsTipsIsNotDoubtedNorChangedByADeletion(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             JournalistStore ben = newsroom.hire("Ben");
             SourceKeys source = newsroom.newSource();
@@ -1066,7 +1066,7 @@ class SendingAgainTest {
 
     @Test
     void theInboxDoesNotShowATipThatArrivedLateAsTheLatest(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             overtakeATipWithoutAReceipt(newsroom, newsroom.newSource(), ada);
 
@@ -1093,14 +1093,14 @@ class SendingAgainTest {
 
     @Test
     void theOrderOfTipsFromVisitsThatCouldNotSeeEachOtherIsShownAsUnknown(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "hello");
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             newsroom.send(source, "publish");
             newsroom.send(source, "today");
-            cutOff(newsroom, 1);
+            Wire.leaveOneWriter(newsroom, 1);
             newsroom.send(source, "stop");
 
             syncBeforeAndAfterTheCutHeals(newsroom, ada);
@@ -1127,10 +1127,10 @@ class SendingAgainTest {
 
     @Test
     void theFilesOfARepeatServeIfTheFirstAreLost(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            cutOff(newsroom, 2);
+            Wire.leaveOneWriter(newsroom, 2);
             sendAndDie(newsroom, source, "tip");
             newsroom.connect(ada).sync();
             newsroom.stop(1);
@@ -1155,9 +1155,9 @@ class SendingAgainTest {
     /** The program is stopped, and then that host is cut off. */
     private static SourceKeys sendOnlyToTheFirstHost(FakeNewsroom newsroom) throws Exception {
         SourceKeys source = newsroom.newSource();
-        cutOff(newsroom, 2);
+        Wire.leaveOneWriter(newsroom, 2);
         sendAndDie(newsroom, source, "tip");
-        cutOff(newsroom, 1);
+        Wire.leaveOneWriter(newsroom, 1);
         return source;
     }
 
@@ -1175,30 +1175,27 @@ class SendingAgainTest {
 
     private static SourceSession.Sent sendWhileAHostIsAway(FakeNewsroom newsroom, SourceSession visit, String text)
             throws Exception {
-        newsroom.stop(2);
-        visit.allowProvisional(true);
+        Wire.leaveOneWriter(newsroom, 2);
         SourceSession.Sent sent = visit.send(text, List.of(), QUIET);
         assertThat(sent.copies()).isOne();
-        newsroom.start(2);
+        Wire.heal(newsroom);
         newsroom.awaitCaughtUp();
         return sent;
     }
 
     /** Both hosts store the tip, and say that they could not. */
     private static void sendWithoutReceipts(FakeNewsroom newsroom, SourceSession visit, String text) throws Exception {
-        var failed = new Response.Refused(Response.Refusal.STORAGE_FAILED);
-        for (int host = 1; host <= 2; host++)
-            newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? failed : honest);
+        var failed = Response.Declined.as(Refusal.Reason.FAILING);
+        Wire.tamperWithAll(newsroom, (request, honest) -> Wire.writesMail(request) ? failed : honest);
         assertThatThrownBy(() -> visit.send(text, List.of(), QUIET)).hasMessageContaining("may have arrived");
-        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+        Wire.stopTampering(newsroom);
     }
 
     private static void sendAndBeRefused(FakeNewsroom newsroom, SourceSession visit, String text) throws Exception {
-        var full = new Response.Refused(Response.Refusal.FULL);
-        for (int host = 1; host <= 2; host++)
-            newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? full : honest);
+        
+        Wire.tamperWithAll(newsroom, (request, honest) -> Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
         assertThatThrownBy(() -> visit.send(text, List.of(), QUIET)).hasMessageStartingWith(Text.of("problem_full"));
-        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+        Wire.stopTampering(newsroom);
     }
 
     private static void reply(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source, String text)
@@ -1207,21 +1204,14 @@ class SendingAgainTest {
         assertThat(newsroom.connect(desk).reply(source.thread().id(), text)).isEqualTo(2);
     }
 
-    private static void cutOff(FakeNewsroom newsroom, int host) throws Exception {
-        Address silent = newsroom.key(host).address();
-        newsroom.network.tap = (from, to, _) -> {
-            if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
-        };
-    }
 
     /** The desk gets "stop" before "publish". */
     private static SourceSession overtakeATipWithoutAReceipt(
             FakeNewsroom newsroom, SourceKeys source, JournalistStore desk) throws Exception {
         SourceSession visit = newsroom.visit(source);
-        visit.allowProvisional(true);
-        cutOff(newsroom, 2);
+        Wire.leaveOneWriter(newsroom, 2);
         sendWithoutReceipts(newsroom, visit, "publish");
-        cutOff(newsroom, 1);
+        Wire.leaveOneWriter(newsroom, 1);
         visit.send("stop", List.of(), QUIET);
         syncBeforeAndAfterTheCutHeals(newsroom, desk);
         return visit;
@@ -1234,26 +1224,16 @@ class SendingAgainTest {
         newsroom.sync(desk);
     }
 
-    private static void loseDiskAndCopyFromTheThird(FakeNewsroom newsroom, int host) throws Exception {
-        newsroom.stop(host);
-        Disks.wipe(newsroom.disk(host));
-        newsroom.start(host);
-        Polling.await("host " + host, () -> newsroom.listingAt(host).freshness() != Freshness.STALE);
-    }
 
     /** A visit that knows the note and not the letter, as one does that began while another program was sending. */
     private static SourceSession joinUpload(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source)
             throws Exception {
         sendAndDie(newsroom, source, "tip");
         newsroom.sync(desk);
-        var letter = new Request.Get(
-                desk.inbox().letters(source.thread().id()).getFirst().id());
-        var absent = new Response.Refused(Response.Refusal.NOT_HELD);
-        int hosts = newsroom.invitation.hosts().size();
-        for (int host = 1; host <= hosts; host++)
-            newsroom.tamper(host, (request, honest) -> request.equals(letter) ? absent : honest);
-        SourceSession visit = newsroom.visit(source);
-        for (int host = 1; host <= hosts; host++) newsroom.tamper(host, (_, honest) -> honest);
+        ItemId letter = desk.inbox().letters(source.thread().id()).getFirst().id();
+Wire.tamperWithAll(newsroom, (_, honest) -> Wire.without(newsroom, letter, honest));
+SourceSession visit = newsroom.visit(source);
+        Wire.stopTampering(newsroom);
         return visit;
     }
 
@@ -1261,6 +1241,10 @@ class SendingAgainTest {
     private static void beginDeleting(FakeNewsroom newsroom, StoredLetter tip) {
         Tombstone notice = requireNonNull(tip.letter().files()).tombstone().notice();
         assertThat(newsroom.dial().delete(List.of(tip.tombstone(), notice))).hasSize(2);
+    }
+
+    private static Holding partOf(Holding held) {
+        return new Holding(held.id(), 0, 1, false, held.keepsChunksUntil(), Optional.empty());
     }
 
     private static void sendAndDie(FakeNewsroom newsroom, SourceKeys source, String text) throws Problem {

@@ -26,8 +26,8 @@ import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
@@ -55,27 +55,23 @@ class TruthfulnessTest {
 
     @Test
     void aHostWithAnOldDiskIsNotTrustedUntilTheLostHostIsRemoved(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.hire("Ben");
-            newsroom.stop(1);
-            Disks.copy(newsroom.disk(1), root.resolve("old"));
-            newsroom.start(1);
+            newsroom.stop(1); Disks.copy(newsroom.disk(1), root.resolve("old")); newsroom.start(1);newsroom.awaitCaughtUp();
             newsroom.admin.removeJournalist("Ben");
             newsroom.publish();
-            newsroom.stop(1);
-            newsroom.stop(2);
-            Disks.copy(root.resolve("old"), newsroom.disk(1));
+            for (int host = 1; host <= 3; host++) newsroom.stop(host);
+Disks.wipe(newsroom.disk(1));
+Disks.copy(root.resolve("old"), newsroom.disk(1));
             newsroom.start(1);
 
             assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "not for Ben"))
                     .hasMessageStartingWith(Text.of("problem_catching_up"));
             assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_catching_up"));
-            Polling.await(
-                    "a warning", () -> newsroom.host(1).warnings().toString().contains("remove-host"));
-
-            newsroom.admin.removeHost(2);
-            newsroom.publish();
+            newsroom.start(3);
+newsroom.replace(2, Administration.Leaving.DEAD);
+newsroom.awaitCaughtUp();
             assertThat(newsroom.visit(newsroom.newSource())
                             .send("tip", List.of(), Upload.ProgressListener.NONE)
                             .readers())
@@ -83,18 +79,30 @@ class TruthfulnessTest {
         }
     }
 
+    /** It cannot know that it has caught up, and so confirms nothing. But people can write and read, and are told so. */
     @Test
     void aHostCatchesUpFromACaughtUpHostWhileAThirdIsDown(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
-            newsroom.hire("Ada");
-            newsroom.stop(3);
-            newsroom.stop(1);
-            newsroom.start(1);
-            Polling.await("host 1 to copy", () -> freshness(newsroom, 1) == Freshness.COPYING);
-            newsroom.stop(2);
-            SourceSession visit = newsroom.visit(newsroom.newSource());
-            assertThat(visit.rosterWarning()).isPresent();
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            Wire.stopOneAndRestartAnother(newsroom);
+
+            SourceSession visit = newsroom.visit(source);
+            assertThat(visit.rosterWarning()).hasValue(Text.of("source_one_roster"));
             assertThat(visit.read().complete()).isFalse();
+            SourceSession.Sent sent = visit.send("tip", List.of(FILE), Upload.ProgressListener.NONE);
+            assertThat(sent.describe()).contains("on two disks, not yet confirmed");
+            assertThat(sent.copies()).isOne();
+
+            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply")).isOne();
+            assertThat(newsroom.replies(source)).containsExactly("Ada: reply");
+
+            newsroom.start(3);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.network.withRealRetry(() -> visit.recount(sent).isConfirmed())).isTrue();
+            assertThat(newsroom.sync(ada)).isEmpty();
         }
     }
 
@@ -127,14 +135,14 @@ class TruthfulnessTest {
             SourceSession visit = newsroom.visit(newsroom.newSource());
             newsroom.tamper(
                     1,
-                    (request, honest) -> request instanceof Request.GetDirectory
+                    (request, honest) -> Wire.readsDirectory(request)
                             ? honest
-                            : new Response.Refused(Response.Refusal.STORAGE_FAILED));
+                            : Response.Declined.as(Refusal.Reason.FAILING));
             newsroom.tamper(
                     2,
-                    (request, honest) -> request instanceof Request.GetDirectory
+                    (request, honest) -> Wire.readsDirectory(request)
                             ? honest
-                            : new Response.Refused(Response.Refusal.FULL));
+                            : Wire.refusal(honest, Refusal.Reason.QUOTA));
             assertThatThrownBy(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))
                     .hasMessageStartingWith(Text.of("problem_interrupted"));
         }
@@ -158,7 +166,7 @@ class TruthfulnessTest {
 
     @Test
     void aDeletionThatStoppedAfterAReplysFilesIsRecognised(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
@@ -198,8 +206,8 @@ class TruthfulnessTest {
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(
                         host,
-                        (request, honest) -> request.equals(new Request.Get(withheld))
-                                ? new Response.Refused(Response.Refusal.STORAGE_FAILED)
+                        (request, honest) -> Wire.gets(request, withheld)
+                                ? Response.Declined.as(Refusal.Reason.FAILING)
                                 : honest);
             }
 
@@ -222,8 +230,9 @@ class TruthfulnessTest {
             newsroom.stop(1);
             Disks.wipe(newsroom.disk(1));
             newsroom.start(1);
-            Polling.await("host 1 to copy", () -> freshness(newsroom, 1) == Freshness.COPYING);
-            assertThat(newsroom.visit(newsroom.newSource()).rosterWarning()).hasValue(Text.of("source_one_roster"));
+            Wire.awaitState(newsroom, 1, Standing.State.EMPTY);
+
+assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageStartingWith(Text.of("problem_catching_up"));
         }
     }
 
@@ -241,11 +250,10 @@ class TruthfulnessTest {
                     throw new IOException("cut");
             };
             newsroom.start(1);
-            Polling.await("the log", () -> freshness(newsroom, 1) != Freshness.STALE);
+            Wire.awaitState(newsroom, 1, Standing.State.SERVING);
 
-            assertThat(newsroom.visit(source).read().complete()).isFalse();
             assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_catching_up"));
-            assertThat(newsroom.host(1).warnings()).singleElement().asString().contains("Do not replace");
+            Polling.await("a warning", () -> newsroom.host(1).warnings().toString().contains("Retire no"));
             newsroom.network.tap = (_, _, _) -> {};
             Polling.await("the warning to go", () -> newsroom.host(1).warnings().isEmpty());
             assertThat(newsroom.itemsAt(1)).containsExactlyInAnyOrderElementsOf(newsroom.itemsAt(2));
@@ -283,10 +291,11 @@ class TruthfulnessTest {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.stop(2);
             newsroom.start(2, 1 << 20);
+newsroom.awaitCaughtUp();
             SourceKeys first = newsroom.newSource();
             assertThat(newsroom.send(first, "fits", FILE)).isEqualTo(2);
             assertThat(newsroom.send(newsroom.newSource(), "does not", FILE)).isEqualTo(1);
-            Polling.await("host 2 to miss it", () -> freshness(newsroom, 2) == Freshness.COPYING);
+            Polling.await("host 2 to miss it", () -> !newsroom.host(2).store().standing().hasAllChunks());
             newsroom.sync(ada);
 
             assertThat(newsroom.connect(ada).delete(List.of(first.thread().id())))
@@ -304,7 +313,7 @@ class TruthfulnessTest {
             newsroom.send(source, "tip");
             newsroom.sync(ada);
             newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.Put) throw new IOException("cut");
+                if (Wire.writesMail(newsroom.parse(request))) throw new IOException("cut");
             };
             assertThat(newsroom.connect(ada).reply(source.thread().id(), "never sent"))
                     .isZero();
@@ -317,15 +326,15 @@ class TruthfulnessTest {
 
     @Test
     void aReplyThatWasDeletedBeforeItsSecondReceiptIsNotOfferedAgain(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
             newsroom.sync(ada);
-            newsroom.stop(2);
+            Wire.leaveOneWriter(newsroom, 2);
             assertThat(newsroom.connect(ada).reply(source.thread().id(), "read me"))
                     .isEqualTo(1);
-            newsroom.start(2);
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
             SourceSession visit = newsroom.visit(source);
             visit.delete(visit.read().replies().getFirst());
@@ -360,7 +369,8 @@ class TruthfulnessTest {
                 newsroom.stop(host);
                 newsroom.start(host);
                 NewsroomHost restarted = newsroom.host(host);
-                Polling.await("a sweep", () -> restarted.warnings().toString().contains("date is not the network's"));
+                Polling.await("a sweep", () -> restarted.warnings().toString().contains("date differs"));
+Wire.awaitState(newsroom, host, Standing.State.SERVING);
             }
             newsroom.awaitCaughtUp();
 
@@ -375,7 +385,7 @@ class TruthfulnessTest {
 
     @Test
     void aSourceIsNotToldThatHostsMayBeDownWhenAllSayThatAFileIsGone(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
@@ -388,11 +398,10 @@ class TruthfulnessTest {
                             .letter()
                             .files())
                     .item(newsroom.invitation.newsroom());
-            for (int host = 1; host <= 2; host++) {
+            for (int host = 1; host <= 3; host++) {
                 newsroom.tamper(
                         host,
-                        (request, honest) -> request.equals(new Request.Get(lost))
-                                ? new Response.Refused(Response.Refusal.NOT_HELD)
+                        (request, honest) -> Wire.gets(request, lost) ? Wire.without(newsroom, lost, honest)
                                 : honest);
             }
             Path folder = Files.createDirectory(root.resolve("saved"));
@@ -425,9 +434,8 @@ class TruthfulnessTest {
             String file = "file?number=0&letter="
                     + Encoding.hex(visit.read().replies().getFirst().id());
             try (var site = new LocalSite(0, new ConversationSite(visit))) {
-                var absent = new Response.Refused(Response.Refusal.NOT_HELD);
-                for (int host = 1; host <= 2; host++)
-                    newsroom.tamper(host, (request, honest) -> request instanceof Request.GetChunk ? absent : honest);
+                var absent = Response.Declined.as(Refusal.Reason.NOT_HELD);
+                Wire.tamperWithAll(newsroom, (request, honest) -> request instanceof Request.GetChunk ? absent : honest);
                 assertThatThrownBy(() -> get(site, file)).isInstanceOf(IOException.class);
                 assertThat(get(site, "")).asString(UTF_8).contains("none of the newsroom’s servers has it");
 
@@ -449,7 +457,7 @@ class TruthfulnessTest {
                 var looking = new CompletableFuture<Void>();
                 var pressed = new CompletableFuture<Void>();
                 newsroom.network.tap = (_, _, request) -> {
-                    if (!(newsroom.parse(request) instanceof Request.ListBoxes)) return;
+                    if (!Wire.listsBoxes(newsroom.parse(request))) return;
                     looking.complete(null);
                     pressed.join();
                 };
@@ -470,12 +478,17 @@ class TruthfulnessTest {
 
     @Test
     void aTipWhoseSendingWasCancelledIsNotLaterCalledUnsent(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
-            newsroom.stop(2);
+            Wire.leaveOneWriter(newsroom, 2);
+FakeTransports.Tap oneWriter = newsroom.network.tap;
+var offered = new AtomicBoolean();
+newsroom.network.tap = (from, to, request) -> {
+oneWriter.on(from, to, request);
+if (Wire.writesLetter(newsroom.parse(request))) offered.set(true);
+};
             SourceSession visit = newsroom.visit(newsroom.newSource());
-            var cancelled = new FutureTask<>(() -> visit.send("tip", List.of(), (stage, _, _) -> {
-                if (stage == Upload.Stage.COPYING) Thread.currentThread().interrupt();
+            var cancelled = new FutureTask<>(() -> visit.send("tip", List.of(), (_, _, _) -> { if (offered.get()) Thread.currentThread().interrupt();
             }));
             Thread.startVirtualThread(cancelled);
             assertThatThrownBy(cancelled::get).hasCauseInstanceOf(Problem.class);
@@ -524,11 +537,4 @@ class TruthfulnessTest {
         }
     }
 
-    private static Freshness freshness(FakeNewsroom newsroom, int host) throws Exception {
-        try (HostClient client = newsroom.dial().connect(newsroom.key(host).address())) {
-            return client.ask(new Request.GetDirectory(0, 0)) instanceof Response.Published published
-                    ? published.freshness()
-                    : Freshness.STALE;
-        }
-    }
 }

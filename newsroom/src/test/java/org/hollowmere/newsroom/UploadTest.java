@@ -25,7 +25,7 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
@@ -117,8 +117,7 @@ class UploadTest {
                     end.join();
                 }
                 if (!to.equals(first)
-                        && request instanceof Request.Put put
-                        && put.item().header().kind() == Item.Kind.FILES) othersAnswer.join();
+                        && Wire.writes(request, NewsroomRecord.Kind.FILES)) othersAnswer.join();
             };
             assertThat(newsroom.send(newsroom.newSource(), "", FILE)).isGreaterThanOrEqualTo(2);
             end.complete(null);
@@ -206,7 +205,7 @@ class UploadTest {
             newsroom.network.tap = (_, _, bytes) -> {
                 Request request = newsroom.parse(bytes);
                 if (request instanceof Request.PutChunk) chunksSent.incrementAndGet();
-                if (request instanceof Request.GetDirectory && chunksSent.get() > 0) {
+                if (Wire.readsDirectory(request) && chunksSent.get() > 0) {
                     newsroom.network.lacksSafeRoute = true;
                     throw new IOException("no safe route");
                 }
@@ -258,7 +257,7 @@ class UploadTest {
             newsroom.network.tap = (_, _, bytes) -> {
                 Request request = newsroom.parse(bytes);
                 if (request instanceof Request.PutChunk) chunksSent.incrementAndGet();
-                if (request instanceof Request.GetDirectory && chunksSent.get() > 0 && newsroom.network.offline)
+                if (Wire.readsDirectory(request) && chunksSent.get() > 0 && newsroom.network.offline)
                     throw new IOException("no line");
             };
             newsroom.network.offline = newsroom.network.lacksSafeRoute = true;
@@ -275,13 +274,13 @@ class UploadTest {
 
     @Test
     void aReceiptFromOneHostBecomesTwoOnceTheOtherHasCopiedIt(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
-            newsroom.stop(2);
+            Wire.leaveOneWriter(newsroom, 2);
             SourceSession session = newsroom.visit(newsroom.newSource());
             SourceSession.Sent sent = session.send("The ledger", List.of(), Upload.ProgressListener.NONE);
             assertThat(session.recount(sent).copies()).isOne();
-            newsroom.start(2);
+            Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
             assertThat(newsroom.network.withRealRetry(
                             () -> session.recount(sent).copies()))
@@ -329,13 +328,13 @@ class UploadTest {
 
     @Test
     void sendingAgainAfterOneReceiptDoesNotDuplicateTheTip(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 2)) {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.stop(2);
+            Wire.leaveOneWriter(newsroom, 2);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             SourceSession.Sent first = visit.send("once", List.of(), Upload.ProgressListener.NONE);
             assertThat(first.describe()).contains("only one");
-            newsroom.start(2);
+            Wire.heal(newsroom);
             assertThat(visit.send("once", List.of(), Upload.ProgressListener.NONE)
                             .copies())
                     .isEqualTo(2);

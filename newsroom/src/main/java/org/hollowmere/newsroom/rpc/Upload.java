@@ -243,9 +243,8 @@ public final class Upload {
         proving = answering.stream().anyMatch(each -> !each.isSettled() && !proofs.pays(each.price))
                 && answering.stream().noneMatch(each -> each.isWhole() || mayTakeChunks(each));
         boolean allSettled = answering.stream().allMatch(Replica::isSettled);
-        // The client has already waited for the silent ones. Only files that have just arrived have yet to be copied.
-        boolean gaveOthersTime =
-                offered || now.isAtLeast(Assurance.TWO_HOSTS) || Futures.hasPassed(timeouts.straggler(), firstCopyAt);
+        // A host that did not answer the offer may have copied the item since. Files take longer.
+boolean gaveOthersTime = now.isAtLeast(Assurance.TWO_HOSTS) || (!offered && (item.manifest().chunks() == 0 || Futures.hasPassed(timeouts.straggler(), firstCopyAt)));
         finished = now.isAtLeast(Assurance.CONFIRMED)
                 || (allSettled
                         && (receipts.answered().failures().isEmpty() || (now != Assurance.NONE && gaveOthersTime)));
