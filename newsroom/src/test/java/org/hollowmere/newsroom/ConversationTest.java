@@ -1,5 +1,11 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.rpc.HostClient;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.journalist.DeskKeys;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -313,7 +319,7 @@ assertThat(DeskKeys.open(ada, tip)).isFalse();
     private static void restartHosts(FakeNewsroom newsroom) throws Exception {
         for (int host = 1; host <= 2; host++) {
 Wire.restart(newsroom, host);
-Wire.awaitState(newsroom, host, Standing.State.SERVING);
+newsroom.awaitState(host, Standing.State.SERVING);
 }
     }
 

@@ -1,5 +1,10 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.format.RosterEntry;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;

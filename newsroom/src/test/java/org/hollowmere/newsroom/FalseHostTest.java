@@ -1,5 +1,18 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.record.Selection;
+import java.util.stream.Stream;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.format.FetchMark;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.client.HostChannel;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.wire.Encoding;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,8 +31,6 @@ import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;

@@ -1,5 +1,21 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.record.Selection;
+import java.util.Optional;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.client.HostChannel;
+import org.hollowmere.store.record.RecordId;
+import java.util.function.UnaryOperator;
+import org.hollowmere.store.wire.Encoding;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,14 +45,10 @@ import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ProofOfWork;
-import org.hollowmere.newsroom.format.Receipt;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;

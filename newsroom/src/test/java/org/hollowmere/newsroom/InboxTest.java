@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.protocol.HostStatus;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -20,7 +22,6 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
-import org.hollowmere.newsroom.host.HostStatus;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.Inbox;

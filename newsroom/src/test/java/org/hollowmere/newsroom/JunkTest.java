@@ -1,5 +1,17 @@
 package org.hollowmere.newsroom;
 
+import java.util.LinkedHashMap;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.store.client.HostChannel;
+import org.hollowmere.store.record.RecordId;
+import static java.util.Objects.requireNonNull;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -23,10 +35,6 @@ import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Deletion;
-import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;

@@ -1,5 +1,13 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.newsroom.admin.Administration;
+import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -16,7 +24,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
@@ -25,8 +32,6 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
@@ -206,9 +211,8 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             newsroom.hire("Ada");
             newsroom.stop(3);
             Wire.loseDisks(newsroom, 2);
-            newsroom.replace(3, Administration.Leaving.DEAD);
-            Wire.acceptLoss(newsroom);
-            newsroom.awaitCaughtUp();
+            newsroom.replace(3, Administration.Leaving.LOST);
+            newsroom.acceptLoss();
 
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
         }
@@ -223,18 +227,18 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             newsroom.send(newsroom.newSource(), "on hosts 1 and 2", FakeNewsroom.InMemory.random("a", 100));
             newsroom.stop(1);
             newsroom.stop(2);
-            if (losesFile) Disks.wipe(newsroom.disk(2).resolve("CHUNKDIR"));
-            else damageBodies(newsroom.disk(2).resolve("DBFILE"));
+            if (losesFile) Disks.wipe(newsroom.disk(2).resolve("chunks"));
+            else damageBodies(newsroom.disk(2).resolve("store.db"));
             Wire.heal(newsroom);
-            newsroom.replace(1, Administration.Leaving.DEAD);
+            newsroom.replace(1, Administration.Leaving.LOST);
 
             newsroom.start(2);
             Polling.await("host 2 to check its disk", () -> newsroom.state(2) != Standing.State.STARTING);
-            Wire.acceptLoss(newsroom);
+            newsroom.acceptLoss();
             // The second start finds no damage.
-            Wire.awaitState(newsroom, 4, Standing.State.SERVING);
+            newsroom.awaitState(4, Standing.State.SERVING);
             Wire.restart(newsroom, 2);
-            Wire.awaitState(newsroom, 2, Standing.State.SERVING);
+            newsroom.awaitState(2, Standing.State.SERVING);
 
             assertThat(newsroom.sync(ada)).contains(WARNING);
         }
@@ -246,7 +250,7 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.stop(1);
             Wire.restart(newsroom, 2);
-            newsroom.replace(1, Administration.Leaving.DEAD);
+            newsroom.replace(1, Administration.Leaving.LOST);
             newsroom.awaitCaughtUp();
 
             assertThat(newsroom.sync(ada)).contains(WARNING);
@@ -262,7 +266,7 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             SourceKeys source = newsroom.newSource();
             var letter = new Letter(source.thread(), null, 0, 0, before.dayForWriting(), "tip", List.of(), null);
             Item tip = SealedLetter.tip(letter, source, before.directory(1), false, new SecureRandom());
-            Address successor = newsroom.key(newsroom.replace(1, Administration.Leaving.DEAD)).address();
+            Address successor = newsroom.key(newsroom.replace(1, Administration.Leaving.LOST)).address();
             Polling.await("host 2 to hear of it", () -> newsroom.host(2).store().standing().view().hosts().contains(successor));
 
             assertThat(Upload.store(before, tip, QUIET)).isLessThan(Assurance.CONFIRMED);
@@ -287,8 +291,7 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             JournalistStore ada = newsroom.hire("Ada");
             claimUnbrokenSince(newsroom, 1, 0);
             Wire.loseDisks(newsroom, 2, 3);
-            Wire.acceptLoss(newsroom);
-            newsroom.awaitCaughtUp();
+            newsroom.acceptLoss();
 
             assertThat(newsroom.sync(ada)).contains(WARNING);
         }
@@ -302,8 +305,7 @@ private static final String WARNING = Text.of("warning_may_have_lost");
 
             for (int losses = 0; losses < 2; losses++) {
                 Wire.loseDisks(newsroom, 2, 3);
-                Wire.acceptLoss(newsroom);
-                newsroom.awaitCaughtUp();
+                newsroom.acceptLoss();
                 ada = assertWarnedOnce(newsroom, ada, root.resolve("Ada"));
             }
         }
@@ -329,8 +331,7 @@ private static final String WARNING = Text.of("warning_may_have_lost");
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             Wire.loseDisks(newsroom, 1, 2);
-            Wire.acceptLoss(newsroom);
-            newsroom.awaitCaughtUp();
+            newsroom.acceptLoss();
             newsroom.stop(3);
 
             assertThat(newsroom.sync(ada)).contains(WARNING);
@@ -349,8 +350,8 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             newsroom.stop(3);
             Wire.loseDisks(newsroom, 1);
             Wire.heal(newsroom);
-            newsroom.replace(3, Administration.Leaving.DEAD);
-            Wire.acceptLoss(newsroom);
+            newsroom.replace(3, Administration.Leaving.LOST);
+            newsroom.acceptLoss();
 
             assertWarnedOfLostTip(newsroom, ada);
         }
@@ -375,7 +376,7 @@ if (!Wire.writesLetter(request) || !to.equals(hosts.getLast()) || !once.getAndSe
 signed.join();
 assertThatCode(() -> {
 Wire.loseDisks(newsroom, 1);
-Wire.awaitState(newsroom, 1, Standing.State.SERVING);
+newsroom.awaitState(1, Standing.State.SERVING);
 }).doesNotThrowAnyException();
 };
 int copies = newsroom.send(newsroom.newSource(), "tip");
@@ -430,7 +431,7 @@ int copies = newsroom.send(newsroom.newSource(), "tip");
             Disks.wipe(newsroom.disk(3));
             rollBack(newsroom, 1, root);
             Wire.heal(newsroom);
-            Wire.awaitState(newsroom, 1, Standing.State.CATCHING_UP);
+            newsroom.awaitState(1, Standing.State.CATCHING_UP);
             newsroom.start(3);
 
             assertWarnedOfLostTip(newsroom, ada);
@@ -504,7 +505,7 @@ Wire.heal(newsroom);
     private static void sendAndLoseATip(FakeNewsroom newsroom) throws Exception {
         assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
         Wire.loseDisks(newsroom, 1, 2);
-        Wire.acceptLoss(newsroom);
+        newsroom.acceptLoss();
     }
 
     @ParameterizedTest
@@ -595,7 +596,7 @@ Wire.heal(newsroom);
         assertThat(visit.send("earlier", List.of(), QUIET).isConfirmed()).isTrue();
         Wire.leaveHostsApart(newsroom);
         rollBack(newsroom, 2, root);
-        Wire.awaitState(newsroom, 2, Standing.State.CATCHING_UP);
+        newsroom.awaitState(2, Standing.State.CATCHING_UP);
         return visit;
     }
 
@@ -693,8 +694,7 @@ Wire.heal(newsroom);
             assertThat(newsroom.visit(source).read().warnings()).isEmpty();
 
             Wire.loseDisks(newsroom, 2, 3);
-            Wire.acceptLoss(newsroom);
-            newsroom.awaitCaughtUp();
+            newsroom.acceptLoss();
 
             assertThat(newsroom.visit(source).read().warnings()).anyMatch(LossWarningTest::saysMayHaveLost);
         }
@@ -710,9 +710,8 @@ Wire.heal(newsroom);
 
             newsroom.stop(2);
             Wire.loseDisks(newsroom, 1);
-            newsroom.replace(2, Administration.Leaving.DEAD);
-            Wire.acceptLoss(newsroom);
-            newsroom.awaitCaughtUp();
+            newsroom.replace(2, Administration.Leaving.LOST);
+            newsroom.acceptLoss();
 
             assertThat(newsroom.visit(source).read().warnings()).anyMatch(LossWarningTest::saysMayHaveLost);
         }
@@ -724,9 +723,9 @@ Wire.heal(newsroom);
             SourceKeys source = replyWhileTheThirdHostHas(newsroom, 1);
             newsroom.stop(2);
             Wire.loseDisks(newsroom, 1);
-            newsroom.replace(2, Administration.Leaving.DEAD);
-            Wire.acceptLoss(newsroom);
-            for (int host : List.of(1, 4)) Wire.awaitState(newsroom, host, Standing.State.SERVING);
+            newsroom.replace(2, Administration.Leaving.LOST);
+            newsroom.acceptLoss();
+            for (int host : List.of(1, 4)) newsroom.awaitState(host, Standing.State.SERVING);
 
             SourceThread thread = newsroom.visit(source).read();
 
@@ -740,7 +739,7 @@ Wire.heal(newsroom);
         try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = replyWhileTheThirdHostHas(newsroom, 1 << 30);
             newsroom.stop(2);
-            newsroom.replace(2, Administration.Leaving.DEAD);
+            newsroom.replace(2, Administration.Leaving.LOST);
             newsroom.awaitCaughtUp();
             Wire.loseDisks(newsroom, 1);
             newsroom.awaitCaughtUp();
@@ -785,7 +784,7 @@ Wire.heal(newsroom);
 
     private static void replaceFirstHost(FakeNewsroom newsroom) throws Exception {
         newsroom.stop(1);
-        newsroom.replace(1, Administration.Leaving.DEAD);
+        newsroom.replace(1, Administration.Leaving.LOST);
         newsroom.awaitCaughtUp();
     }
 
@@ -808,7 +807,7 @@ Wire.heal(newsroom);
     private static void removeFirstHostUnawares(FakeNewsroom newsroom, Path root) throws Exception {
         snapshot(newsroom, 2, root);
         newsroom.cutOff(1);
-        Wire.awaitState(newsroom, newsroom.replace(1, Administration.Leaving.SEIZED), Standing.State.SERVING);
+        newsroom.awaitState(newsroom.replace(1, Administration.Leaving.SEIZED), Standing.State.SERVING);
     }
 
     /** Host 2 forgets the removal with an old disk. It is left stopped, and has lost that too. */
@@ -865,7 +864,7 @@ Wire.heal(newsroom);
     private static void damageBodies(Path file) throws Exception {
         try (var database = DriverManager.getConnection("jdbc:sqlite:" + file);
                 var statement = database.createStatement()) {
-            statement.execute("UPDATE bodies SET item = x'00'");
+            statement.execute("UPDATE records SET bytes = x'00' WHERE kind = 2");
         }
     }
 

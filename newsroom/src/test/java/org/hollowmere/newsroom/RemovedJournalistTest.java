@@ -1,5 +1,24 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.format.DecryptionKey;
+import java.util.stream.Stream;
+import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.format.Credential;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.client.Patience;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,7 +43,6 @@ import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
@@ -427,7 +445,7 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
             newsroom.start(1);
             newsroom.awaitCaughtUp();
             newsroom.stop(2);
-            int successor = newsroom.replace(2, Administration.Leaving.DEAD);
+            int successor = newsroom.replace(2, Administration.Leaving.LOST);
             removeBen(newsroom);
             newsroom.awaitCaughtUp();
             for (int host : List.of(1, 3, successor)) newsroom.stop(host);
@@ -435,7 +453,7 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
             Disks.copy(root.resolve("old"), newsroom.disk(1));
             newsroom.start(1);
             newsroom.start(2);
-            for (int host = 1; host <= 2; host++) Wire.awaitState(newsroom, host, Standing.State.CATCHING_UP);
+            for (int host = 1; host <= 2; host++) newsroom.awaitState(host, Standing.State.CATCHING_UP);
 
             HostGroup hosts = newsroom.dial();
             var visit = new SourceSession(hosts, hosts.viewDirectory(1), newsroom.newSource());

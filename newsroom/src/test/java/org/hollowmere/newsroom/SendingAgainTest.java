@@ -1,5 +1,13 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.FakeTransports;
+import java.util.Optional;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -29,8 +37,6 @@ import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
@@ -118,7 +124,7 @@ newsroom.network.tap = (from, to, request) -> {
     Disks.wipe(newsroom.disk(1));
     Wire.heal(newsroom);
     newsroom.start(1);
-    Wire.awaitState(newsroom, 1, Standing.State.SERVING);
+    newsroom.awaitState(1, Standing.State.SERVING);
   }).doesNotThrowAnyException();
  }
 };
@@ -145,8 +151,7 @@ newsroom.awaitCaughtUp();
                 if (first.getAndSet(false)) {
                     assertThatCode(() -> {
                                 Wire.loseDisks(newsroom, 1, 2);
-Wire.acceptLoss(newsroom);
-                                newsroom.awaitCaughtUp();
+newsroom.acceptLoss();
                             })
                             .doesNotThrowAnyException();
                     lost.complete(null);
@@ -189,8 +194,7 @@ newsroom.dial().write(roster);
                     .isOne();
 
             newsroom.network.tap = (_, _, _) -> {};
-            Wire.acceptLoss(newsroom);
-newsroom.awaitCaughtUp();
+            newsroom.acceptLoss();
             newsroom.sync(ada);
             SourceSession visit = newsroom.visit(source);
             assertThat(visit.copyFile(visit.read().replies().getFirst(), 0, OutputStream.nullOutputStream()))
@@ -456,7 +460,7 @@ Wire.loseDisks(newsroom, 1);
             sent.complete(null);
             // The desk gives up without a listing if this machine is slow.
             Polling.await("the desk", () -> listing.isDone() || deletion.isDone());
-            Wire.awaitState(newsroom, 1, Standing.State.SERVING);
+            newsroom.awaitState(1, Standing.State.SERVING);
 Wire.loseDisks(newsroom, 2);
             moved.complete(null);
             deletion.get();

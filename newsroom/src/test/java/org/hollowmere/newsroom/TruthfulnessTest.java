@@ -1,5 +1,11 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.FakeTransports;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.newsroom.admin.Administration;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,7 +31,6 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
@@ -70,7 +75,7 @@ Disks.copy(root.resolve("old"), newsroom.disk(1));
                     .hasMessageStartingWith(Text.of("problem_catching_up"));
             assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_catching_up"));
             newsroom.start(3);
-newsroom.replace(2, Administration.Leaving.DEAD);
+newsroom.replace(2, Administration.Leaving.LOST);
 newsroom.awaitCaughtUp();
             assertThat(newsroom.visit(newsroom.newSource())
                             .send("tip", List.of(), Upload.ProgressListener.NONE)
@@ -230,7 +235,7 @@ newsroom.awaitCaughtUp();
             newsroom.stop(1);
             Disks.wipe(newsroom.disk(1));
             newsroom.start(1);
-            Wire.awaitState(newsroom, 1, Standing.State.EMPTY);
+            newsroom.awaitState(1, Standing.State.EMPTY);
 
 assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageStartingWith(Text.of("problem_catching_up"));
         }
@@ -250,7 +255,7 @@ assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageStartin
                     throw new IOException("cut");
             };
             newsroom.start(1);
-            Wire.awaitState(newsroom, 1, Standing.State.SERVING);
+            newsroom.awaitState(1, Standing.State.SERVING);
 
             assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_catching_up"));
             Polling.await("a warning", () -> newsroom.host(1).warnings().toString().contains("Retire no"));
@@ -370,7 +375,7 @@ newsroom.awaitCaughtUp();
                 newsroom.start(host);
                 NewsroomHost restarted = newsroom.host(host);
                 Polling.await("a sweep", () -> restarted.warnings().toString().contains("date differs"));
-Wire.awaitState(newsroom, host, Standing.State.SERVING);
+newsroom.awaitState(host, Standing.State.SERVING);
             }
             newsroom.awaitCaughtUp();
 

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

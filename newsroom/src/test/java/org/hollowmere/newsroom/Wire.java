@@ -1,5 +1,29 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.testing.Disks;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.group.SeatKey;
+import java.util.function.UnaryOperator;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.newsroom.host.NewsroomHost;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Refusal;
+import java.util.function.BiFunction;
+import java.util.List;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.platform.Days;
+import java.io.IOException;
+import org.hollowmere.store.client.HostChannel;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.newsroom.format.ItemId;
+
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
 
 /** What the store's requests mean for a newsroom, and the faults and lies that the tests of sources and desks put between them and the hosts. */
@@ -79,6 +103,19 @@ final class Wire {
         tamperWithAll(newsroom, (_, honest) -> honest);
     }
 
+    /** The host signs what it says of itself, whatever that is. */
+    static void lieAboutStanding(FakeNewsroom newsroom, int number, UnaryOperator<Standing> lie) throws Exception {
+        SeatKey key = newsroom.key(number);
+        NewsroomHost host = newsroom.host(number);
+        newsroom.network.services.put(key.address(), (caller, request) -> {
+            try {
+                var honest = Response.Envelope.parse(host.answer(caller, request), key.view(), key.address());
+                return new Response.Envelope(lie.apply(honest.standing()), honest.response()).toBytes(key.seed());
+            } catch (Malformed e) {
+                throw new AssertionError(e);
+            }
+        });
+    }
 
     /** A host's honest answer to a stranger. */
     static Response ask(FakeNewsroom newsroom, int host, Request request) throws Exception {
@@ -102,9 +139,10 @@ final class Wire {
         newsroom.network.tap = (_, _, _) -> {};
     }
 
-    static void leaveHostsApart(FakeNewsroom newsroom) {
-        newsroom.network.tap = (from, _, _) -> {
-            if (newsroom.invitation.hosts().contains(from)) throw new IOException("the hosts are cut apart");
+    static void cutOff(FakeNewsroom newsroom, int host) throws Exception {
+        Address silent = newsroom.key(host).address();
+        newsroom.network.tap = (from, to, _) -> {
+            if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
         };
     }
 
@@ -122,9 +160,6 @@ final class Wire {
         };
     }
 
-    static void awaitState(FakeNewsroom newsroom, int host, Standing.State state) throws Exception {
-        Polling.await("host " + host + " to be " + state, () -> newsroom.state(host) == state);
-    }
 
     /** The third host is stopped, and the second restarts, so that it cannot catch up. */
     static void stopOneAndRestartAnother(FakeNewsroom newsroom) throws Exception {
@@ -132,7 +167,7 @@ final class Wire {
         newsroom.stop(3);
         newsroom.stop(2);
         newsroom.start(2);
-        awaitState(newsroom, 2, Standing.State.CATCHING_UP);
+        newsroom.awaitState(2, Standing.State.CATCHING_UP);
     }
 
     static void restart(FakeNewsroom newsroom, int... hosts) throws Exception {

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
+import org.hollowmere.newsroom.format.Item;
+
 /** What somebody could do who had seized an unlocked desk. */
 public final class DeskKeys {
     private DeskKeys() {}
