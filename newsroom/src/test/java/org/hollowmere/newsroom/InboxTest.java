@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.host.NewsroomStatus;
+
 import org.hollowmere.store.protocol.HostStatus;
 
 import static java.util.Objects.requireNonNull;
@@ -253,7 +255,7 @@ class InboxTest {
         }
     }
 
-    private static HostStatus statusAfterRestart(FakeNewsroom newsroom) throws Exception {
+    private static NewsroomStatus statusAfterRestart(FakeNewsroom newsroom) throws Exception {
         newsroom.stop(1);
         newsroom.start(1);
         newsroom.awaitCaughtUp();

@@ -1,28 +1,29 @@
 package org.hollowmere.newsroom;
 
 import org.hollowmere.testing.Disks;
-import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.store.group.SeatKey;
-import java.util.function.UnaryOperator;
-import org.hollowmere.store.protocol.Place;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.store.protocol.Response;
-import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.newsroom.host.NewsroomHost;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.record.Refusal;
-import java.util.function.BiFunction;
-import java.util.List;
 import org.hollowmere.store.record.Holding;
-import org.hollowmere.store.platform.Days;
-import java.io.IOException;
-import org.hollowmere.store.client.HostChannel;
-import org.hollowmere.newsroom.format.WeeklyPrekey;
+import java.util.function.BiFunction;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.newsroom.format.ItemId;
+import java.util.List;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.newsroom.host.NewsroomHost;
+import org.hollowmere.store.client.HostChannel;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.newsroom.format.NewsroomId;
+import java.io.IOException;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.store.Polling;
+import java.util.function.UnaryOperator;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
 
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
 
@@ -139,12 +140,12 @@ final class Wire {
         newsroom.network.tap = (_, _, _) -> {};
     }
 
-    static void cutOff(FakeNewsroom newsroom, int host) throws Exception {
-        Address silent = newsroom.key(host).address();
-        newsroom.network.tap = (from, to, _) -> {
-            if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
+    static void leaveHostsApart(FakeNewsroom newsroom) {
+        newsroom.network.tap = (from, _, _) -> {
+            if (newsroom.invitation.hosts().contains(from)) throw new IOException("the hosts are cut apart");
         };
     }
+
 
     /**
      * Of three hosts, the first or the second is cut off. The third answers readers, but neither takes nor copies mail. So
@@ -160,6 +161,9 @@ final class Wire {
         };
     }
 
+    static void awaitState(FakeNewsroom newsroom, int host, Standing.State state) throws Exception {
+        Polling.await("host " + host + " to be " + state, () -> newsroom.host(host).store().standing().state() == state);
+    }
 
     /** The third host is stopped, and the second restarts, so that it cannot catch up. */
     static void stopOneAndRestartAnother(FakeNewsroom newsroom) throws Exception {
@@ -167,7 +171,7 @@ final class Wire {
         newsroom.stop(3);
         newsroom.stop(2);
         newsroom.start(2);
-        newsroom.awaitState(2, Standing.State.CATCHING_UP);
+        awaitState(newsroom, 2, Standing.State.CATCHING_UP);
     }
 
     static void restart(FakeNewsroom newsroom, int... hosts) throws Exception {

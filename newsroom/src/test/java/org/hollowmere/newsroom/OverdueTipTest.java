@@ -1,0 +1,159 @@
+package org.hollowmere.newsroom;
+
+import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import java.security.SecureRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.hollowmere.newsroom.journalist.DeskKeys;
+import org.hollowmere.newsroom.format.ItemId;
+import java.util.List;
+import org.junit.jupiter.api.parallel.Execution;
+import org.hollowmere.newsroom.rpc.HostClient;
+import org.hollowmere.newsroom.format.Item;
+import org.junit.jupiter.api.io.TempDir;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.junit.jupiter.api.Tag;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.format.SealedLetter;
+import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.journalist.Backup;
+import org.junit.jupiter.api.Test;
+import org.hollowmere.store.Polling;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import java.nio.file.Path;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.hollowmere.newsroom.format.SourceKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+
+/** The hosts keep a tip past its date until a desk has it. Desks must be able to take it then, and must let go of no other. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class OverdueTipTest {
+    private static final InMemory FILE = InMemory.random("a", 1000);
+
+    private final Path root;
+    private final FakeNewsroom newsroom;
+    private final JournalistStore ada;
+    private final SourceKeys source;
+
+    OverdueTipTest(@TempDir Path root) throws Exception {
+        this.root = root;
+        newsroom = new FakeNewsroom(root, 3);
+        newsroom.admin.renew(1000, 30);
+        ada = newsroom.hire("Ada");
+        source = newsroom.newSource();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        newsroom.close();
+    }
+
+    @Test
+    void aJournalistWhoWasAwayForTwoYearsReadsIt() throws Exception {
+        newsroom.send(source, "tip", FILE);
+        moveTo(730);
+
+        assertThat(newsroom.sync(ada)).isEmpty();
+
+        assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        awaitNoMail();
+    }
+
+    @Test
+    void soDoesABackupFromBeforeItsKeyWasMade() throws Exception {
+        Backup.write(ada, root.resolve("backup"));
+        moveTo(77);
+        newsroom.sync(ada);
+        newsroom.send(source, "tip");
+        moveTo(300);
+        Backup.restore(root.resolve("backup"), root.resolve("restored"));
+        JournalistStore restored = newsroom.unlock(root.resolve("restored"));
+
+        newsroom.sync(restored);
+
+        assertThat(FakeNewsroom.texts(restored)).containsExactly("tip");
+    }
+
+    @Test
+    void aCheckThatFailsKeepsItsKeyButNotForEver() throws Exception {
+        Item tip = sendAndGet();
+        newsroom.network.services.clear();
+        Timeouts usual = newsroom.network.timeouts;
+        newsroom.network.timeouts = new Timeouts(usual.retry(), usual.retry(), usual.retry(), usual.outage());
+
+        for (int days : List.of(300, 410)) {
+            newsroom.network.daysAhead = days;
+            assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_no_hosts"));
+            assertThat(DeskKeys.open(ada, tip)).isEqualTo(days == 300);
+        }
+    }
+
+    @Test
+    void aNewcomerDoesNotEndItAndCanRecoverIt() throws Exception {
+        newsroom.send(source, "tip");
+        newsroom.admin.removeJournalist("Ada");
+        JournalistStore ben = newsroom.hire("Ben");
+        newsroom.send(newsroom.newSource(), "for Ben");
+        for (int days : List.of(1, 50, 100)) {
+            moveTo(days);
+            newsroom.sync(ben);
+        }
+
+        assertThat(newsroom.connect(ben).recover(ada)).isTrue();
+
+        assertThat(FakeNewsroom.texts(ben)).containsExactlyInAnyOrder("tip", "for Ben");
+    }
+
+    @Test
+    void butJunkThatWasSealedToNobodyIsLetGo() throws Exception {
+        moveTo(5);
+        HostGroup hosts = newsroom.dial();
+        var junk = new Letter(source.thread(), null, 0, 0, hosts.dayForWriting(), "junk", List.of(), null);
+        var nobody = new KeyDirectory(newsroom.admin.roster(), List.of());
+        Upload.store(hosts, SealedLetter.tip(junk, source, nobody, false, new SecureRandom()), Upload.ProgressListener.NONE);
+        newsroom.sync(ada);
+        moveTo(40);
+
+        newsroom.sync(ada);
+
+        awaitNoMail();
+    }
+
+    @Test
+    void deletingItErasesItAtOnce() throws Exception {
+        newsroom.send(source, "tip", FILE);
+        moveTo(60);
+        newsroom.connect(ada).sync();
+        ada.inbox().onListed(ada.inbox().threads());
+
+        assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+
+        for (int host = 1; host <= 3; host++) assertThat(newsroom.itemsAt(host)).isEmpty();
+    }
+
+    private Item sendAndGet() throws Exception {
+        ItemId id = newsroom.visit(source).send("tip", List.of(), Upload.ProgressListener.NONE).items().getFirst();
+        newsroom.awaitCaughtUp();
+        try (var host = new HostClient(newsroom.dial(), newsroom.key(1).address())) {
+            return host.getItem(id);
+        }
+    }
+
+    private void moveTo(int daysAhead) throws Exception {
+        newsroom.awaitCaughtUp();
+        newsroom.network.daysAhead = daysAhead;
+        for (int host = 1; host <= 3; host++) newsroom.host(host).store().expire();
+    }
+
+    private void awaitNoMail() throws Exception {
+        Polling.await("the hosts to erase it", () -> {
+            newsroom.host(1).store().expire();
+            return newsroom.itemsAt(1).isEmpty();
+        });
+    }
+}
