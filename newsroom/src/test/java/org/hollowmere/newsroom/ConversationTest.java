@@ -1,11 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.rpc.HostClient;
-import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.newsroom.journalist.DeskKeys;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,19 +15,24 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.DeskKeys;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.store.protocol.Request;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
@@ -58,7 +57,8 @@ class ConversationTest {
             // A sleep of ten weeks, just after the prekeys of nine were fetched. Ben has been at his desk meanwhile.
             var first = new AtomicBoolean(true);
             newsroom.network.tap = (_, _, request) -> {
-                if (!Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.PREKEY) || !first.getAndSet(false)) return;
+                if (!Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.PREKEY) || !first.getAndSet(false))
+                    return;
                 newsroom.network.daysAhead = 70;
                 assertThatCode(() -> newsroom.sync(ben)).doesNotThrowAnyException();
             };
@@ -223,20 +223,19 @@ class ConversationTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-newsroom.send(source, "kept for thirty days");
-newsroom.sync(ada);
-ItemId id = ada.inbox().letters(source.thread().id()).getFirst().id();
-Item tip;
-try (var host = new HostClient(newsroom.dial(), newsroom.key(1).address())) {
- tip = host.getItem(id);
-}
-assertThat(DeskKeys.open(ada, tip)).isTrue();
+            newsroom.send(source, "kept for thirty days");
+            newsroom.sync(ada);
+            ItemId id = ada.inbox().letters(source.thread().id()).getFirst().id();
+            Item tip;
+            try (var host = new HostClient(newsroom.dial(), newsroom.key(1).address())) {
+                tip = host.getItem(id);
+            }
+            assertThat(DeskKeys.open(ada, tip)).isTrue();
             newsroom.network.daysAhead = 30;
             restartHosts(newsroom);
             assertThat(newsroom.itemsAt(1)).hasSize(1);
             Polling.await(
                     "a warning", () -> newsroom.host(1).warnings().toString().contains("roster is out of date"));
-            
 
             newsroom.network.daysAhead = 38;
             restartHosts(newsroom);
@@ -246,7 +245,7 @@ assertThat(DeskKeys.open(ada, tip)).isTrue();
             assertThat(newsroom.sync(ada)).anyMatch(warning -> warning.contains("renew"));
 
             // Even with the ciphertext, the desk no longer has the key.
-assertThat(DeskKeys.open(ada, tip)).isFalse();
+            assertThat(DeskKeys.open(ada, tip)).isFalse();
         }
     }
 
@@ -318,9 +317,9 @@ assertThat(DeskKeys.open(ada, tip)).isFalse();
 
     private static void restartHosts(FakeNewsroom newsroom) throws Exception {
         for (int host = 1; host <= 2; host++) {
-Wire.restart(newsroom, host);
-newsroom.awaitState(host, Standing.State.SERVING);
-}
+            Wire.restart(newsroom, host);
+            newsroom.awaitState(host, Standing.State.SERVING);
+        }
     }
 
     private static byte[] startOfLetterRecord(Path vault) throws IOException {

@@ -1,10 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.record.Refusal;
-import org.hollowmere.store.record.Holding;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.format.RosterEntry;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,8 +23,8 @@ import org.hollowmere.newsroom.format.Erasure;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
-import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
@@ -38,8 +33,7 @@ import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
@@ -47,6 +41,10 @@ import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -174,8 +172,9 @@ class DeskSafetyTest {
             var stolen = new DecryptionKey(Seed.generate(new SecureRandom()));
             var prekey = WeeklyPrekey.sign(
                     hosts.newsroom(), ada.profile().key(), Days.week(Days.of(hosts.now())), 1, stolen.publicKey());
-            RosterEntry hiring = newsroom.admin.roster().hiringOf(prekey.journalist()).orElseThrow();
-hosts.write(List.of(new NewsroomRecord.Prekey(hiring, prekey)));
+            RosterEntry hiring =
+                    newsroom.admin.roster().hiringOf(prekey.journalist()).orElseThrow();
+            hosts.write(List.of(new NewsroomRecord.Prekey(hiring, prekey)));
             newsroom.send(newsroom.newSource(), "for the thief");
             newsroom.sync(ada);
             ada.close();
@@ -541,8 +540,11 @@ hosts.write(List.of(new NewsroomRecord.Prekey(hiring, prekey)));
             ThreadId thread = source.thread().id();
             newsroom.send(source, "tip");
             newsroom.sync(ada);
-            
-            Wire.tamperWithAll(newsroom, (request, honest) -> Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
+
+            Wire.tamperWithAll(
+                    newsroom,
+                    (request, honest) ->
+                            Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
             assertThat(newsroom.connect(ada).reply(thread, "arrived")).isZero();
             newsroom.network.tap = (_, _, request) -> {
                 if (Wire.writesMail(newsroom.parse(request))) throw new IOException("cut");
@@ -596,9 +598,10 @@ hosts.write(List.of(new NewsroomRecord.Prekey(hiring, prekey)));
             newsroom.send(source, "tip", FakeNewsroom.InMemory.random("ledger", 1000));
             HostSync sync = newsroom.connect(ada);
             sync.sync();
-            BiFunction<Request, Response, Response> lost = (_, honest) -> Wire.holdings(honest, held -> Holding.absent(held.id()));
+            BiFunction<Request, Response, Response> lost =
+                    (_, honest) -> Wire.holdings(honest, held -> Holding.absent(held.id()));
             Wire.tamperWithAll(newsroom, lost);
-newsroom.cutOff(2);
+            newsroom.cutOff(2);
             assertThat(sync.download(Upload.ProgressListener.NONE)).containsExactly(Text.of("warning_files_missing"));
 
             Wire.heal(newsroom);

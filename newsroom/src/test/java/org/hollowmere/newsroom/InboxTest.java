@@ -1,9 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.host.NewsroomStatus;
-
-import org.hollowmere.store.protocol.HostStatus;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -24,18 +20,19 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.Inbox;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.Search;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.store.protocol.Request;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

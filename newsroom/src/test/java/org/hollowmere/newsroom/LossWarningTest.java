@@ -1,39 +1,27 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.store.record.Refusal;
-import org.hollowmere.store.client.Assurance;
-import org.hollowmere.newsroom.admin.Administration;
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.sql.DriverManager;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -41,7 +29,12 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,16 +42,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk is warned whenever two hosts may have lost the same mail, and not otherwise. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class LossWarningTest {
     private static final Upload.ProgressListener QUIET = Upload.ProgressListener.NONE;
-private static final String WARNING = Text.of("warning_may_have_lost");
+    private static final String WARNING = Text.of("warning_may_have_lost");
 
     @Test
     void replacingOneDiskAtATimeRaisesNoneHoweverOften(@TempDir Path root) throws Exception {
@@ -150,9 +141,10 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             Disks.wipe(newsroom.disk(2));
 
             for (int starts = 0; starts < 2; starts++) {
-            startSecondHostAloneWithFirst(newsroom);
-            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip")).hasMessageStartingWith(Text.of("problem_catching_up"));
-            newsroom.stop(2);
+                startSecondHostAloneWithFirst(newsroom);
+                assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip"))
+                        .hasMessageStartingWith(Text.of("problem_catching_up"));
+                newsroom.stop(2);
             }
         }
     }
@@ -171,13 +163,14 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             newsroom.network.daysAhead = 0;
             newsroom.network.networkErrorDays = 0;
 
-            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip")).hasMessageStartingWith(Text.of("problem_catching_up"));
+            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip"))
+                    .hasMessageStartingWith(Text.of("problem_catching_up"));
         }
     }
 
     /** Its age no longer matters: it counts once it has heard from both others. */
     @ParameterizedTest
-@ValueSource(ints = {0, 2})
+    @ValueSource(ints = {0, 2})
     void anAddedHostIsTakenToHaveLostADiskOnlyFromItsThirdDay(int days, @TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -186,7 +179,8 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             newsroom.network.daysAhead = days;
             newsroom.start(added);
 
-            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip")).hasMessageStartingWith(Text.of("problem_catching_up"));
+            assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip"))
+                    .hasMessageStartingWith(Text.of("problem_catching_up"));
 
             newsroom.start(2);
             newsroom.awaitCaughtUp();
@@ -201,7 +195,10 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             Wire.loseDisks(newsroom, 2);
             Wire.stopOneAndRestartAnother(newsroom);
 
-            assertThat(newsroom.visit(newsroom.newSource()).send("tip", List.of(), QUIET).assurance()).isEqualTo(Assurance.TWO_HOSTS);
+            assertThat(newsroom.visit(newsroom.newSource())
+                            .send("tip", List.of(), QUIET)
+                            .assurance())
+                    .isEqualTo(Assurance.TWO_HOSTS);
         }
     }
 
@@ -219,7 +216,7 @@ private static final String WARNING = Text.of("warning_may_have_lost");
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {true, false})
+    @ValueSource(booleans = {true, false})
     void aHostDoesNotVouchForARemovedOnesMailOnceItHasLostSome(boolean losesFile, @TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -266,8 +263,11 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             SourceKeys source = newsroom.newSource();
             var letter = new Letter(source.thread(), null, 0, 0, before.dayForWriting(), "tip", List.of(), null);
             Item tip = SealedLetter.tip(letter, source, before.directory(1), false, new SecureRandom());
-            Address successor = newsroom.key(newsroom.replace(1, Administration.Leaving.LOST)).address();
-            Polling.await("host 2 to hear of it", () -> newsroom.host(2).store().standing().view().hosts().contains(successor));
+            Address successor = newsroom.key(newsroom.replace(1, Administration.Leaving.LOST))
+                    .address();
+            Polling.await(
+                    "host 2 to hear of it",
+                    () -> newsroom.host(2).store().standing().view().hosts().contains(successor));
 
             assertThat(Upload.store(before, tip, QUIET)).isLessThan(Assurance.CONFIRMED);
         }
@@ -322,7 +322,9 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             for (int host = 1; host <= 3; host++) restart(newsroom, host);
 
             assertThat(newsroom.sync(ada)).isEmpty();
-            assertThat(newsroom.sync(newsroom.hire("Ben"))).as("a desk that was made since").isEmpty();
+            assertThat(newsroom.sync(newsroom.hire("Ben")))
+                    .as("a desk that was made since")
+                    .isEmpty();
         }
     }
 
@@ -364,22 +366,24 @@ private static final String WARNING = Text.of("warning_may_have_lost");
             List<Address> hosts =
                     List.of(newsroom.key(1).address(), newsroom.key(2).address());
             var once = new AtomicBoolean(true);
-var signed = new CompletableFuture<Void>();
-newsroom.tamper(1, (request, honest) -> {
-if (Wire.writesLetter(request)) signed.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
-return honest;
-});
-newsroom.network.tap = (from, to, bytes) -> {
-Request request = newsroom.parse(bytes);
-if (from.equals(hosts.getLast()) && request instanceof Request.Get) throw new IOException("copying is slow");
-if (!Wire.writesLetter(request) || !to.equals(hosts.getLast()) || !once.getAndSet(false)) return;
-signed.join();
-assertThatCode(() -> {
-Wire.loseDisks(newsroom, 1);
-newsroom.awaitState(1, Standing.State.SERVING);
-}).doesNotThrowAnyException();
-};
-int copies = newsroom.send(newsroom.newSource(), "tip");
+            var signed = new CompletableFuture<Void>();
+            newsroom.tamper(1, (request, honest) -> {
+                if (Wire.writesLetter(request)) signed.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
+                return honest;
+            });
+            newsroom.network.tap = (from, to, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (from.equals(hosts.getLast()) && request instanceof Request.Get)
+                    throw new IOException("copying is slow");
+                if (!Wire.writesLetter(request) || !to.equals(hosts.getLast()) || !once.getAndSet(false)) return;
+                signed.join();
+                assertThatCode(() -> {
+                            Wire.loseDisks(newsroom, 1);
+                            newsroom.awaitState(1, Standing.State.SERVING);
+                        })
+                        .doesNotThrowAnyException();
+            };
+            int copies = newsroom.send(newsroom.newSource(), "tip");
             newsroom.stop(2);
             newsroom.network.tap = (_, _, _) -> {};
             Disks.wipe(newsroom.disk(2));
@@ -439,7 +443,6 @@ int copies = newsroom.send(newsroom.newSource(), "tip");
     }
 
     @Test
-    
     void aDeskThatAnEarlierVersionMadeAndNeverOpenedIsNotWarned(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.unlock(addJournalist(newsroom, root));
@@ -471,17 +474,16 @@ int copies = newsroom.send(newsroom.newSource(), "tip");
             Disks.copy(addJournalist(newsroom, root), root.resolve("copy"));
             newsroom.sync(newsroom.unlock(root.resolve("Ada")));
             for (int host = 1; host <= 2; host++) snapshot(newsroom, host, root);
-assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
-Wire.leaveHostsApart(newsroom);
-for (int host = 1; host <= 2; host++) rollBack(newsroom, host, root);
-Wire.heal(newsroom);
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+            Wire.leaveHostsApart(newsroom);
+            for (int host = 1; host <= 2; host++) rollBack(newsroom, host, root);
+            Wire.heal(newsroom);
 
             assertWarnedOfLostTip(newsroom, newsroom.unlock(root.resolve("copy")));
         }
     }
 
     @Test
-    
     void evenIfTheHostsHaveLostItsPrekeysToo(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Disks.copy(addJournalist(newsroom, root), root.resolve("copy"));
@@ -509,8 +511,9 @@ Wire.heal(newsroom);
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {true, false})
-    void aTipSentBetweenTwoLostDisksDoesNotHideThatEarlierMailIsLost(boolean sameVisit, @TempDir Path root) throws Exception {
+    @ValueSource(booleans = {true, false})
+    void aTipSentBetweenTwoLostDisksDoesNotHideThatEarlierMailIsLost(boolean sameVisit, @TempDir Path root)
+            throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = newsroom.newSource();
             SourceSession first = sendToTwoAndRollBackTheSecond(newsroom, source, root);
@@ -552,7 +555,6 @@ Wire.heal(newsroom);
     }
 
     @Test
-    
     void evenIfItsSourceCouldNotSeeTheEarlierTip(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = newsroom.newSource();
@@ -563,7 +565,8 @@ Wire.heal(newsroom);
     }
 
     /** That tip is only on host 1, which is silent. */
-    private static SourceSession visitWithoutTheEarlierTip(FakeNewsroom newsroom, SourceKeys source, Path root) throws Exception {
+    private static SourceSession visitWithoutTheEarlierTip(FakeNewsroom newsroom, SourceKeys source, Path root)
+            throws Exception {
         var _ = sendToTwoAndRollBackTheSecond(newsroom, source, root);
         newsroom.network.services.remove(newsroom.key(1).address());
         SourceSession visit = newsroom.visit(source);
@@ -588,7 +591,8 @@ Wire.heal(newsroom);
     }
 
     /** The tip is confirmed by hosts 1 and 2. From then on the hosts cannot call each other. */
-    private static SourceSession sendToTwoAndRollBackTheSecond(FakeNewsroom newsroom, SourceKeys source, Path root) throws Exception {
+    private static SourceSession sendToTwoAndRollBackTheSecond(FakeNewsroom newsroom, SourceKeys source, Path root)
+            throws Exception {
         newsroom.hire("Ada");
         for (int host = 1; host <= 2; host++) snapshot(newsroom, host, root);
         newsroom.cutOff(3);
@@ -600,7 +604,8 @@ Wire.heal(newsroom);
         return visit;
     }
 
-    private static void assertWarnedOnceTheFirstDiskIsLost(FakeNewsroom newsroom, SourceKeys source, Path root) throws Exception {
+    private static void assertWarnedOnceTheFirstDiskIsLost(FakeNewsroom newsroom, SourceKeys source, Path root)
+            throws Exception {
         rollBack(newsroom, 1, root);
         newsroom.network.tap = (_, _, _) -> {};
         newsroom.awaitCaughtUp();
@@ -617,7 +622,8 @@ Wire.heal(newsroom);
             newsroom.send(source, "tip");
             newsroom.sync(ada);
             for (int host = 1; host <= 2; host++) snapshot(newsroom, host, root);
-            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply")).isEqualTo(2);
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply"))
+                    .isEqualTo(2);
             assertThat(newsroom.visit(source).read().warnings()).isEmpty();
 
             Wire.leaveHostsApart(newsroom);
@@ -647,9 +653,9 @@ Wire.heal(newsroom);
             replaceFirstHost(newsroom);
 
             for (int host : List.of(2, 4, 2)) {
-            Wire.loseDisks(newsroom, host);
-            newsroom.awaitCaughtUp();
-            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+                Wire.loseDisks(newsroom, host);
+                newsroom.awaitCaughtUp();
+                assertThat(newsroom.visit(source).read().warnings()).isEmpty();
             }
         }
     }
@@ -770,7 +776,10 @@ Wire.heal(newsroom);
             newsroom.hire("Ada");
             signWithAnEarlierRun(newsroom, 1);
             // Host 3 has the tip from the others, and is never among the first two to sign.
-            newsroom.tamper(3, (request, honest) -> Wire.writesMail(request) ? Response.Declined.as(Refusal.Reason.FAILING) : honest);
+            newsroom.tamper(
+                    3,
+                    (request, honest) ->
+                            Wire.writesMail(request) ? Response.Declined.as(Refusal.Reason.FAILING) : honest);
 
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
         }
@@ -847,7 +856,8 @@ Wire.heal(newsroom);
     }
 
     /** Returns the desk, opened again. */
-    private static JournalistStore assertWarnedOnce(FakeNewsroom newsroom, JournalistStore desk, Path folder) throws Exception {
+    private static JournalistStore assertWarnedOnce(FakeNewsroom newsroom, JournalistStore desk, Path folder)
+            throws Exception {
         assertThat(newsroom.sync(desk)).containsExactly(WARNING);
         desk.warnings().onShown(List.of(WARNING));
         desk.close();
@@ -860,7 +870,6 @@ Wire.heal(newsroom);
         return warning.contains("they may have lost messages and replies");
     }
 
-
     private static void damageBodies(Path file) throws Exception {
         try (var database = DriverManager.getConnection("jdbc:sqlite:" + file);
                 var statement = database.createStatement()) {
@@ -868,17 +877,22 @@ Wire.heal(newsroom);
         }
     }
 
-
     private static void claimUnbrokenSince(FakeNewsroom newsroom, int host, long time) throws Exception {
         newsroom.tamperWithEnvelopes(host, (_, honest) -> {
             Standing it = honest.standing();
-            return new Response.Envelope(new Standing(it.view(), it.state(), time, it.founding(), it.hasAllChunks(), it.percentFull()), honest.response());
+            return new Response.Envelope(
+                    new Standing(it.view(), it.state(), time, it.founding(), it.hasAllChunks(), it.percentFull()),
+                    honest.response());
         });
     }
 
     private static void signWithAnEarlierRun(FakeNewsroom newsroom, int host) throws Exception {
         Standing earlier = newsroom.host(host).store().standing();
         restart(newsroom, host);
-        newsroom.tamperWithEnvelopes(host, (_, honest) -> honest.response() instanceof Response.Holdings ? new Response.Envelope(earlier, honest.response()) : honest);
+        newsroom.tamperWithEnvelopes(
+                host,
+                (_, honest) -> honest.response() instanceof Response.Holdings
+                        ? new Response.Envelope(earlier, honest.response())
+                        : honest);
     }
 }

@@ -1,8 +1,6 @@
 package org.hollowmere.newsroom;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,11 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -270,11 +268,13 @@ class MigrationTest {
     @Test
     void rostersAndHostKeysOfEveryVersionAreRead() throws Exception {
         var vectors = new HashMap<String, String>();
-        for (String line : Files.readAllLines(DATA.resolve("vectors.txt"))) vectors.put(line.substring(0, line.indexOf(" = ")), line.substring(line.indexOf(" = ") + 3));
-Invitation invitation = Invitation.parse(requireNonNull(vectors.get("invitation")));
-        Address third =
-                OldHostKey.parseAny(requireNonNull(vectors.get("key of host 3"))).address();
-        assertThat(OldHostKey.parseAny(requireNonNull(vectors.get("key of host 1"))).address())
+        for (String line : Files.readAllLines(DATA.resolve("vectors.txt")))
+            vectors.put(line.substring(0, line.indexOf(" = ")), line.substring(line.indexOf(" = ") + 3));
+        Invitation invitation = Invitation.parse(requireNonNull(vectors.get("invitation")));
+        Address third = OldHostKey.parseAny(requireNonNull(vectors.get("key of host 3")))
+                .address();
+        assertThat(OldHostKey.parseAny(requireNonNull(vectors.get("key of host 1")))
+                        .address())
                 .isEqualTo(invitation.hosts().getFirst());
         var versions = new ArrayList<Byte>();
         for (String name : List.of("roster", "roster 2", "roster 5")) {

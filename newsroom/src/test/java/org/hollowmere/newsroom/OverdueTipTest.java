@@ -1,33 +1,33 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.rpc.Timeouts;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.newsroom.format.KeyDirectory;
-import java.security.SecureRandom;
-import org.junit.jupiter.api.AfterEach;
-import org.hollowmere.newsroom.journalist.DeskKeys;
-import org.hollowmere.newsroom.format.ItemId;
-import java.util.List;
-import org.junit.jupiter.api.parallel.Execution;
-import org.hollowmere.newsroom.rpc.HostClient;
-import org.hollowmere.newsroom.format.Item;
-import org.junit.jupiter.api.io.TempDir;
-import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.junit.jupiter.api.Tag;
-import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.format.SealedLetter;
-import org.hollowmere.newsroom.format.Letter;
-import org.hollowmere.newsroom.journalist.Backup;
-import org.junit.jupiter.api.Test;
-import org.hollowmere.store.Polling;
-import org.hollowmere.newsroom.rpc.HostGroup;
-import java.nio.file.Path;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.hollowmere.newsroom.format.SourceKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.SealedLetter;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.DeskKeys;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.rpc.HostClient;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.rpc.Timeouts;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The hosts keep a tip past its date until a desk has it. Desks must be able to take it then, and must let go of no other. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -115,7 +115,8 @@ class OverdueTipTest {
         HostGroup hosts = newsroom.dial();
         var junk = new Letter(source.thread(), null, 0, 0, hosts.dayForWriting(), "junk", List.of(), null);
         var nobody = new KeyDirectory(newsroom.admin.roster(), List.of());
-        Upload.store(hosts, SealedLetter.tip(junk, source, nobody, false, new SecureRandom()), Upload.ProgressListener.NONE);
+        Upload.store(
+                hosts, SealedLetter.tip(junk, source, nobody, false, new SecureRandom()), Upload.ProgressListener.NONE);
         newsroom.sync(ada);
         moveTo(40);
 
@@ -137,7 +138,10 @@ class OverdueTipTest {
     }
 
     private Item sendAndGet() throws Exception {
-        ItemId id = newsroom.visit(source).send("tip", List.of(), Upload.ProgressListener.NONE).items().getFirst();
+        ItemId id = newsroom.visit(source)
+                .send("tip", List.of(), Upload.ProgressListener.NONE)
+                .items()
+                .getFirst();
         newsroom.awaitCaughtUp();
         try (var host = new HostClient(newsroom.dial(), newsroom.key(1).address())) {
             return host.getItem(id);

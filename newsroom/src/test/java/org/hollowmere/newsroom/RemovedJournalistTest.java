@@ -1,28 +1,8 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.format.DecryptionKey;
-import java.util.stream.Stream;
-import org.hollowmere.newsroom.admin.Administration;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.format.Credential;
-import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.store.client.Cursor;
-import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.record.Listed;
-import org.hollowmere.store.record.Refusal;
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.newsroom.format.WeeklyPrekey;
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.store.client.Patience;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,27 +10,43 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.attachment.Attachment;
+import org.hollowmere.newsroom.format.Credential;
+import org.hollowmere.newsroom.format.DecryptionKey;
 import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
-import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.Polling;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -59,7 +55,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a removal has been published, no tip is sealed or offered to that journalist. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -111,17 +106,18 @@ class RemovedJournalistTest {
             SourceSession visit = newsroom.visit(newsroom.newSource());
             var first = new AtomicBoolean(true);
             // Host 2 comes back with a disk from before the removal, and host 3 is down.
-newsroom.network.tap = (_, _, request) -> {
-if (!(newsroom.parse(request) instanceof Request.PutChunk) || !first.getAndSet(false)) return;
-assertThatCode(() -> {
-  removeBen(newsroom);
-  Wire.stopOneAndRestartAnother(newsroom);
-  for (int host = 1; host <= 2; host++) Wire.showDirectory(newsroom, host, old);
-}).doesNotThrowAnyException();
-};
-List<Attachment> files = List.of(InMemory.random("a", 100));
+            newsroom.network.tap = (_, _, request) -> {
+                if (!(newsroom.parse(request) instanceof Request.PutChunk) || !first.getAndSet(false)) return;
+                assertThatCode(() -> {
+                            removeBen(newsroom);
+                            Wire.stopOneAndRestartAnother(newsroom);
+                            for (int host = 1; host <= 2; host++) Wire.showDirectory(newsroom, host, old);
+                        })
+                        .doesNotThrowAnyException();
+            };
+            List<Attachment> files = List.of(InMemory.random("a", 100));
 
-assertThatThrownBy(() -> visit.send("tip", files, QUIET))
+            assertThatThrownBy(() -> visit.send("tip", files, QUIET))
                     .hasMessageContaining(Text.of("source_one_roster"));
 
             newsroom.start(3);
@@ -136,8 +132,12 @@ assertThatThrownBy(() -> visit.send("tip", files, QUIET))
             hireAdaAndBen(newsroom);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             var failing = new AtomicBoolean(true);
-Wire.tamperWithAll(newsroom, (request, honest) -> failing.get() && Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
-assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
+            Wire.tamperWithAll(
+                    newsroom,
+                    (request, honest) -> failing.get() && Wire.writesMail(request)
+                            ? Wire.refusal(honest, Refusal.Reason.QUOTA)
+                            : honest);
+            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
                     .hasMessageStartingWith(Text.of("problem_full"));
             failing.set(false);
             removeBen(newsroom);
@@ -190,7 +190,8 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
             Wire.showDirectory(newsroom, 1, old);
 
             newsroom.cutOff(2);
-            assertThatThrownBy(() -> newsroom.dial().viewDirectory(1)).hasMessageStartingWith(Text.of("problem_one_host"));
+            assertThatThrownBy(() -> newsroom.dial().viewDirectory(1))
+                    .hasMessageStartingWith(Text.of("problem_one_host"));
 
             // Nor are two, by someone whose invitation is newer.
             newsroom.admin.renew(35, 30);
@@ -208,10 +209,14 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
             newsroom.hire("Ada");
             Seed mallory = abandonAHiringAtTheFirstHost(newsroom);
 
-            assertThat(newsroom.visit(newsroom.newSource()).send("tip", List.of(), QUIET).readers()).containsExactly("Ada", "Mallory");
+            assertThat(newsroom.visit(newsroom.newSource())
+                            .send("tip", List.of(), QUIET)
+                            .readers())
+                    .containsExactly("Ada", "Mallory");
 
             newsroom.stop(1);
-            assertThat(newsroom.dial().directory(0).roster().journalist(JournalistId.of(mallory))).isPresent();
+            assertThat(newsroom.dial().directory(0).roster().journalist(JournalistId.of(mallory)))
+                    .isPresent();
         }
     }
 
@@ -222,10 +227,14 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
             var _ = abandonAHiringAtTheFirstHost(newsroom);
             Address first = newsroom.key(1).address();
             newsroom.network.tap = (_, to, request) -> {
-                if (!to.equals(first) && Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.ROSTER_ENTRY)) throw new IOException("cut");
+                if (!to.equals(first) && Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.ROSTER_ENTRY))
+                    throw new IOException("cut");
             };
 
-            assertThat(newsroom.visit(newsroom.newSource()).send("tip", List.of(), QUIET).readers()).containsExactly("Ada");
+            assertThat(newsroom.visit(newsroom.newSource())
+                            .send("tip", List.of(), QUIET)
+                            .readers())
+                    .containsExactly("Ada");
         }
     }
 
@@ -234,7 +243,8 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
         var random = new SecureRandom();
         Seed key = Seed.generate(random);
         newsroom.admin.addJournalist(new Journalist(JournalistId.of(key), "Mallory"));
-        RosterEntry hiring = newsroom.admin.roster().hiringOf(JournalistId.of(key)).orElseThrow();
+        RosterEntry hiring =
+                newsroom.admin.roster().hiringOf(JournalistId.of(key)).orElseThrow();
         NewsroomId id = newsroom.invitation.newsroom();
         int week = Days.week(Days.of(newsroom.network.now()));
         var prekey = WeeklyPrekey.sign(id, key, week, 0, new DecryptionKey(Seed.generate(random)).publicKey());
@@ -242,9 +252,15 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
                 .map(new Records(id)::entryOf)
                 .map(entry -> new Listed(1, entry.id(), entry.version(), entry.bytes()))
                 .toList();
-        newsroom.tamper(1, (request, honest) -> Wire.readsDirectory(request) && honest instanceof Response.Listing page
-                ? new Response.Listing(Stream.concat(page.lines().stream(), extra.stream()).toList(), page.next(), page.more())
-                : honest);
+        newsroom.tamper(
+                1,
+                (request, honest) -> Wire.readsDirectory(request) && honest instanceof Response.Listing page
+                        ? new Response.Listing(
+                                Stream.concat(page.lines().stream(), extra.stream())
+                                        .toList(),
+                                page.next(),
+                                page.more())
+                        : honest);
         return key;
     }
 
@@ -262,9 +278,7 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(host, (request, honest) -> {
                     if (Wire.listsBoxes(request)) listed.set(true);
-                    return Wire.readsDirectory(request) && !listed.get()
-                            ? withoutBen
-                            : honest;
+                    return Wire.readsDirectory(request) && !listed.get() ? withoutBen : honest;
                 });
             }
             HostGroup hosts = newsroom.dial();
@@ -457,14 +471,24 @@ assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
 
             HostGroup hosts = newsroom.dial();
             var visit = new SourceSession(hosts, hosts.viewDirectory(1), newsroom.newSource());
-            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET)).hasMessageStartingWith(Text.of("problem_unchecked_roster"));
+            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
+                    .hasMessageStartingWith(Text.of("problem_unchecked_roster"));
             visit.allowProvisional(true);
             assertThat(visit.send("tip", List.of(), QUIET).isConfirmed()).isFalse();
 
             assertThatThrownBy(() -> newsroom.sync(ben)).hasMessageStartingWith(Text.of("problem_catching_up"));
-            var credential = Credential.sign(ben.profile().key(), hosts.network().address(), hosts.newsroom());
+            var credential =
+                    Credential.sign(ben.profile().key(), hosts.network().address(), hosts.newsroom());
             Patience patience = Patience.all(newsroom.network.timeouts.straggler());
-            assertThat(hosts.client().read(Records.letters(), Encoding.bytesOf(credential::write), Cursor.START, _ -> true, patience).found()).isEmpty();
+            assertThat(hosts.client()
+                            .read(
+                                    Records.letters(),
+                                    Encoding.bytesOf(credential::write),
+                                    Cursor.START,
+                                    _ -> true,
+                                    patience)
+                            .found())
+                    .isEmpty();
         }
     }
 

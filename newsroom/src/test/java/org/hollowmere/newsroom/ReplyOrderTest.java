@@ -10,7 +10,6 @@ import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.store.protocol.Request;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two desks have a tip, and each replies without first checking for mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -134,7 +132,6 @@ class ReplyOrderTest {
     }
 
     @Test
-    
     void soIsASourceWhoHasDeletedTheFirstReplyOfThatNumber() throws Exception {
         reply(ada, "first");
         SourceSession visit = newsroom.visit(source);

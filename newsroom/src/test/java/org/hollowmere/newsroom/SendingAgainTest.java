@@ -1,13 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.store.FakeTransports;
-import java.util.Optional;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.record.Refusal;
-import org.hollowmere.store.record.Holding;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -19,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -26,9 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
-import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -37,14 +28,20 @@ import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
@@ -52,7 +49,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -113,25 +109,26 @@ class SendingAgainTest {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             var first = new AtomicBoolean(true);
-Wire.leaveOneWriter(newsroom, 2);
-FakeTransports.Tap oneWriter = newsroom.network.tap;
-Address only = newsroom.key(1).address();
-newsroom.network.tap = (from, to, request) -> {
- oneWriter.on(from, to, request);
- if (to.equals(only) && Wire.writesLetter(newsroom.parse(request)) && first.getAndSet(false)) {
-  assertThatCode(() -> {
-    newsroom.stop(1);
-    Disks.wipe(newsroom.disk(1));
-    Wire.heal(newsroom);
-    newsroom.start(1);
-    newsroom.awaitState(1, Standing.State.SERVING);
-  }).doesNotThrowAnyException();
- }
-};
+            Wire.leaveOneWriter(newsroom, 2);
+            FakeTransports.Tap oneWriter = newsroom.network.tap;
+            Address only = newsroom.key(1).address();
+            newsroom.network.tap = (from, to, request) -> {
+                oneWriter.on(from, to, request);
+                if (to.equals(only) && Wire.writesLetter(newsroom.parse(request)) && first.getAndSet(false)) {
+                    assertThatCode(() -> {
+                                newsroom.stop(1);
+                                Disks.wipe(newsroom.disk(1));
+                                Wire.heal(newsroom);
+                                newsroom.start(1);
+                                newsroom.awaitState(1, Standing.State.SERVING);
+                            })
+                            .doesNotThrowAnyException();
+                }
+            };
 
-assertThat(newsroom.send(source, "tip", FILE)).isPositive();
+            assertThat(newsroom.send(source, "tip", FILE)).isPositive();
 
-newsroom.awaitCaughtUp();
+            newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
         }
@@ -151,7 +148,7 @@ newsroom.awaitCaughtUp();
                 if (first.getAndSet(false)) {
                     assertThatCode(() -> {
                                 Wire.loseDisks(newsroom, 1, 2);
-newsroom.acceptLoss();
+                                newsroom.acceptLoss();
                             })
                             .doesNotThrowAnyException();
                     lost.complete(null);
@@ -175,17 +172,20 @@ newsroom.acceptLoss();
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
             newsroom.sync(ada);
-            List<NewsroomRecord.OfRoster> roster = newsroom.admin.roster().entries().stream().map(NewsroomRecord.OfRoster::new).toList();
-var first = new AtomicBoolean(true);
+            List<NewsroomRecord.OfRoster> roster = newsroom.admin.roster().entries().stream()
+                    .map(NewsroomRecord.OfRoster::new)
+                    .toList();
+            var first = new AtomicBoolean(true);
             var lost = new CompletableFuture<Void>();
             newsroom.network.tap = (from, _, request) -> {
                 if (!first.get() && newsroom.invitation.hosts().contains(from)) throw new IOException("cut");
                 if (!Wire.writesLetter(newsroom.parse(request))) return;
                 if (first.getAndSet(false)) {
                     assertThatCode(() -> {
-Wire.loseDisks(newsroom, 1, 2);
-newsroom.dial().write(roster);
-}).doesNotThrowAnyException();
+                                Wire.loseDisks(newsroom, 1, 2);
+                                newsroom.dial().write(roster);
+                            })
+                            .doesNotThrowAnyException();
                     lost.complete(null);
                 }
                 lost.join();
@@ -202,7 +202,6 @@ newsroom.dial().write(roster);
         }
     }
 
-
     @Test
     void aTipThatMayHaveArrivedKeepsTheKeyOfItsFilesHoweverLateItIsRepeated(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
@@ -211,9 +210,8 @@ newsroom.dial().write(roster);
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(
                         host,
-                        (request, honest) -> Wire.writesLetter(request)
-                                ? Response.Declined.as(Refusal.Reason.FAILING)
-                                : honest);
+                        (request, honest) ->
+                                Wire.writesLetter(request) ? Response.Declined.as(Refusal.Reason.FAILING) : honest);
             }
             assertThatThrownBy(() -> visit.send("tip", List.of(FILE), QUIET)).hasMessageContaining("may have arrived");
             Wire.stopTampering(newsroom);
@@ -275,7 +273,10 @@ newsroom.dial().write(roster);
             ItemId files = requireNonNull(first.letter().files()).item(newsroom.invitation.newsroom());
             beginDeleting(newsroom, first);
             Wire.leaveOneWriter(newsroom, 2);
-Wire.tamperWithAll(newsroom, (_, honest) -> Wire.holdings(honest, held -> held.id().equals(Records.idOf(files)) ? partOf(held) : held));
+            Wire.tamperWithAll(
+                    newsroom,
+                    (_, honest) ->
+                            Wire.holdings(honest, held -> held.id().equals(Records.idOf(files)) ? partOf(held) : held));
 
             assertThat(newsroom.visit(source)
                             .send("another", List.of(FILE), QUIET)
@@ -301,7 +302,9 @@ Wire.tamperWithAll(newsroom, (_, honest) -> Wire.holdings(honest, held -> held.i
                 var early = new AtomicBoolean(true);
                 newsroom.tamper(
                         host,
-                        (request, honest) -> request instanceof Request.Check && early.getAndSet(false) ? Wire.holdings(honest, SendingAgainTest::partOf) : honest);
+                        (request, honest) -> request instanceof Request.Check && early.getAndSet(false)
+                                ? Wire.holdings(honest, SendingAgainTest::partOf)
+                                : honest);
             }
             assertThat(second.send("again", List.of(FILE), QUIET).copies()).isEqualTo(2);
             newsroom.dial().delete(requireNonNull(first.letter().files()).tombstone());
@@ -364,7 +367,8 @@ Wire.tamperWithAll(newsroom, (_, honest) -> Wire.holdings(honest, held -> held.i
             var sent = new CompletableFuture<Void>();
             RpcTransport desk = newsroom.network.join();
             newsroom.network.tap = (from, _, request) -> {
-                if (!from.equals(desk.address()) || !Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.DELETION)) return;
+                if (!from.equals(desk.address()) || !Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.DELETION))
+                    return;
                 deleting.complete(null);
                 sent.join();
             };
@@ -391,26 +395,26 @@ Wire.tamperWithAll(newsroom, (_, honest) -> Wire.holdings(honest, held -> held.i
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             Wire.leaveOneWriter(newsroom, 2);
-FakeTransports.Tap onlyFirst = newsroom.network.tap;
-var letterSealed = new AtomicBoolean();
-newsroom.network.tap = (from, to, request) -> {
- if (Wire.writesLetter(newsroom.parse(request)) && !letterSealed.get()) {
-   assertThatCode(newsroom::awaitCaughtUp).doesNotThrowAnyException();
-   letterSealed.set(true);
- }
- if (letterSealed.get()) onlyFirst.on(from, to, request);
-};
-sendAndDie(newsroom, source, "tip");
-newsroom.stop(1);
-var chunks = new AtomicInteger();
-newsroom.network.tap = (_, _, request) -> {
- if (newsroom.parse(request) instanceof Request.PutChunk) chunks.incrementAndGet();
-};
+            FakeTransports.Tap onlyFirst = newsroom.network.tap;
+            var letterSealed = new AtomicBoolean();
+            newsroom.network.tap = (from, to, request) -> {
+                if (Wire.writesLetter(newsroom.parse(request)) && !letterSealed.get()) {
+                    assertThatCode(newsroom::awaitCaughtUp).doesNotThrowAnyException();
+                    letterSealed.set(true);
+                }
+                if (letterSealed.get()) onlyFirst.on(from, to, request);
+            };
+            sendAndDie(newsroom, source, "tip");
+            newsroom.stop(1);
+            var chunks = new AtomicInteger();
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.PutChunk) chunks.incrementAndGet();
+            };
 
-assertThat(newsroom.send(source, "tip", FILE)).isEqualTo(2);
+            assertThat(newsroom.send(source, "tip", FILE)).isEqualTo(2);
 
-assertThat(chunks).hasValue(0);
-newsroom.start(1);
+            assertThat(chunks).hasValue(0);
+            newsroom.start(1);
             newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
@@ -436,11 +440,12 @@ newsroom.start(1);
             var listing = new CompletableFuture<Void>();
             var moved = new CompletableFuture<Void>();
             var disksAreLost = new AtomicBoolean();
-newsroom.network.tap = (from, to, bytes) -> {
-Request request = newsroom.parse(bytes);
-if (!from.equals(desk.address())) {
-  if (!disksAreLost.get() && (from.equals(hosts.get(2)) || to.equals(hosts.get(2)))) throw new IOException("cut");
-} else if (Wire.writes(request, NewsroomRecord.Kind.DELETION)) {
+            newsroom.network.tap = (from, to, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (!from.equals(desk.address())) {
+                    if (!disksAreLost.get() && (from.equals(hosts.get(2)) || to.equals(hosts.get(2))))
+                        throw new IOException("cut");
+                } else if (Wire.writes(request, NewsroomRecord.Kind.DELETION)) {
                     deleting.complete(null);
                     sent.join();
                 } else if (Wire.listsLetters(request) && sent.isDone() && to.equals(hosts.get(1))) {
@@ -456,12 +461,12 @@ if (!from.equals(desk.address())) {
             SourceSession.Sent tip = second.send("again", List.of(FILE), QUIET);
             assertThat(tip.copies()).isEqualTo(2);
             disksAreLost.set(true);
-Wire.loseDisks(newsroom, 1);
+            Wire.loseDisks(newsroom, 1);
             sent.complete(null);
             // The desk gives up without a listing if this machine is slow.
             Polling.await("the desk", () -> listing.isDone() || deletion.isDone());
             newsroom.awaitState(1, Standing.State.SERVING);
-Wire.loseDisks(newsroom, 2);
+            Wire.loseDisks(newsroom, 2);
             moved.complete(null);
             deletion.get();
 
@@ -478,7 +483,7 @@ Wire.loseDisks(newsroom, 2);
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             for (int silent : List.of(2, 1)) {
-Wire.leaveOneWriter(newsroom, silent);
+                Wire.leaveOneWriter(newsroom, silent);
                 sendAndDie(newsroom, source, "tip");
             }
             newsroom.network.tap = (_, _, _) -> {};
@@ -872,8 +877,11 @@ Wire.leaveOneWriter(newsroom, silent);
             newsroom.hire("Ada");
             SourceSession visit = newsroom.visit(newsroom.newSource());
             sendWithoutReceipts(newsroom, visit, "tip");
-            
-            Wire.tamperWithAll(newsroom, (request, honest) -> Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
+
+            Wire.tamperWithAll(
+                    newsroom,
+                    (request, honest) ->
+                            Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
 
             assertThatThrownBy(() -> visit.send("tip", List.of(FILE), QUIET))
                     .hasMessageStartingWith(Text.of("problem_full"));
@@ -922,10 +930,12 @@ Wire.leaveOneWriter(newsroom, silent);
             assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isOne();
             Wire.heal(newsroom);
             newsroom.awaitCaughtUp();
-            
-            Wire.tamperWithAll(newsroom,
-                        (request, honest) -> Wire.writes(request, NewsroomRecord.Kind.FILES)
-                                ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
+
+            Wire.tamperWithAll(
+                    newsroom,
+                    (request, honest) -> Wire.writes(request, NewsroomRecord.Kind.FILES)
+                            ? Wire.refusal(honest, Refusal.Reason.QUOTA)
+                            : honest);
             assertThatThrownBy(() -> visit.send("other", List.of(InMemory.random("b", 1_000)), QUIET))
                     .hasMessageContaining("no room for these files");
             Wire.stopTampering(newsroom);
@@ -1040,12 +1050,15 @@ Wire.leaveOneWriter(newsroom, silent);
             newsroom.send(source, "publish");
             newsroom.sync(ada);
             newsroom.sync(ben);
-            assertThat(newsroom.connect(ben).delete(List.of(source.thread().id()))).isTrue();
+            assertThat(newsroom.connect(ben).delete(List.of(source.thread().id())))
+                    .isTrue();
 
             newsroom.send(source, "stop");
             newsroom.sync(ada);
 
-            assertThat(ada.inbox().letters(source.thread().id())).map(tip -> tip.letter().number()).containsExactly(0, 1);
+            assertThat(ada.inbox().letters(source.thread().id()))
+                    .map(tip -> tip.letter().number())
+                    .containsExactly(0, 1);
             assertThat(transcript(ada, source, root.resolve("saved"))).doesNotContain(UNCERTAIN);
         }
     }
@@ -1196,8 +1209,10 @@ Wire.leaveOneWriter(newsroom, silent);
     }
 
     private static void sendAndBeRefused(FakeNewsroom newsroom, SourceSession visit, String text) throws Exception {
-        
-        Wire.tamperWithAll(newsroom, (request, honest) -> Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
+
+        Wire.tamperWithAll(
+                newsroom,
+                (request, honest) -> Wire.writesMail(request) ? Wire.refusal(honest, Refusal.Reason.QUOTA) : honest);
         assertThatThrownBy(() -> visit.send(text, List.of(), QUIET)).hasMessageStartingWith(Text.of("problem_full"));
         Wire.stopTampering(newsroom);
     }
@@ -1207,7 +1222,6 @@ Wire.leaveOneWriter(newsroom, silent);
         newsroom.sync(desk);
         assertThat(newsroom.connect(desk).reply(source.thread().id(), text)).isEqualTo(2);
     }
-
 
     /** The desk gets "stop" before "publish". */
     private static SourceSession overtakeATipWithoutAReceipt(
@@ -1228,15 +1242,14 @@ Wire.leaveOneWriter(newsroom, silent);
         newsroom.sync(desk);
     }
 
-
     /** A visit that knows the note and not the letter, as one does that began while another program was sending. */
     private static SourceSession joinUpload(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source)
             throws Exception {
         sendAndDie(newsroom, source, "tip");
         newsroom.sync(desk);
         ItemId letter = desk.inbox().letters(source.thread().id()).getFirst().id();
-Wire.tamperWithAll(newsroom, (_, honest) -> Wire.without(newsroom, letter, honest));
-SourceSession visit = newsroom.visit(source);
+        Wire.tamperWithAll(newsroom, (_, honest) -> Wire.without(newsroom, letter, honest));
+        SourceSession visit = newsroom.visit(source);
         Wire.stopTampering(newsroom);
         return visit;
     }

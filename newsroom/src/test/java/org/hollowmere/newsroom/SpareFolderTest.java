@@ -151,7 +151,7 @@ class SpareFolderTest {
             spare.removeJournalist("Ben");
 
             assertThatThrownBy(() -> publish(newsroom, spare)).hasMessageContaining("remove them again");
- reopen(newsroom, root).removeJournalist("Ben");
+            reopen(newsroom, root).removeJournalist("Ben");
             publish(newsroom, spare);
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
         }

@@ -1,11 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.store.FakeTransports;
-import org.hollowmere.store.record.Refusal;
-import org.hollowmere.newsroom.admin.Administration;
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,16 +18,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
-import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.ReplyExport;
@@ -42,7 +35,12 @@ import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.rpc.Timeouts;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Disks;
@@ -63,20 +61,23 @@ class TruthfulnessTest {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.hire("Ben");
-            newsroom.stop(1); Disks.copy(newsroom.disk(1), root.resolve("old")); newsroom.start(1);newsroom.awaitCaughtUp();
+            newsroom.stop(1);
+            Disks.copy(newsroom.disk(1), root.resolve("old"));
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
             newsroom.admin.removeJournalist("Ben");
             newsroom.publish();
             for (int host = 1; host <= 3; host++) newsroom.stop(host);
-Disks.wipe(newsroom.disk(1));
-Disks.copy(root.resolve("old"), newsroom.disk(1));
+            Disks.wipe(newsroom.disk(1));
+            Disks.copy(root.resolve("old"), newsroom.disk(1));
             newsroom.start(1);
 
             assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "not for Ben"))
                     .hasMessageStartingWith(Text.of("problem_catching_up"));
             assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_catching_up"));
             newsroom.start(3);
-newsroom.replace(2, Administration.Leaving.LOST);
-newsroom.awaitCaughtUp();
+            newsroom.replace(2, Administration.Leaving.LOST);
+            newsroom.awaitCaughtUp();
             assertThat(newsroom.visit(newsroom.newSource())
                             .send("tip", List.of(), Upload.ProgressListener.NONE)
                             .readers())
@@ -99,14 +100,17 @@ newsroom.awaitCaughtUp();
             assertThat(sent.describe()).contains("on two disks, not yet confirmed");
             assertThat(sent.copies()).isOne();
 
-            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
+            assertThat(newsroom.sync(ada))
+                    .containsExactly(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
-            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply")).isOne();
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply"))
+                    .isOne();
             assertThat(newsroom.replies(source)).containsExactly("Ada: reply");
 
             newsroom.start(3);
             newsroom.awaitCaughtUp();
-            assertThat(newsroom.network.withRealRetry(() -> visit.recount(sent).isConfirmed())).isTrue();
+            assertThat(newsroom.network.withRealRetry(() -> visit.recount(sent).isConfirmed()))
+                    .isTrue();
             assertThat(newsroom.sync(ada)).isEmpty();
         }
     }
@@ -140,14 +144,12 @@ newsroom.awaitCaughtUp();
             SourceSession visit = newsroom.visit(newsroom.newSource());
             newsroom.tamper(
                     1,
-                    (request, honest) -> Wire.readsDirectory(request)
-                            ? honest
-                            : Response.Declined.as(Refusal.Reason.FAILING));
+                    (request, honest) ->
+                            Wire.readsDirectory(request) ? honest : Response.Declined.as(Refusal.Reason.FAILING));
             newsroom.tamper(
                     2,
-                    (request, honest) -> Wire.readsDirectory(request)
-                            ? honest
-                            : Wire.refusal(honest, Refusal.Reason.QUOTA));
+                    (request, honest) ->
+                            Wire.readsDirectory(request) ? honest : Wire.refusal(honest, Refusal.Reason.QUOTA));
             assertThatThrownBy(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))
                     .hasMessageStartingWith(Text.of("problem_interrupted"));
         }
@@ -211,9 +213,8 @@ newsroom.awaitCaughtUp();
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(
                         host,
-                        (request, honest) -> Wire.gets(request, withheld)
-                                ? Response.Declined.as(Refusal.Reason.FAILING)
-                                : honest);
+                        (request, honest) ->
+                                Wire.gets(request, withheld) ? Response.Declined.as(Refusal.Reason.FAILING) : honest);
             }
 
             var shown = new Transcript(new ArrayList<>());
@@ -237,7 +238,8 @@ newsroom.awaitCaughtUp();
             newsroom.start(1);
             newsroom.awaitState(1, Standing.State.EMPTY);
 
-assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageStartingWith(Text.of("problem_catching_up"));
+            assertThatThrownBy(() -> newsroom.visit(newsroom.newSource()))
+                    .hasMessageStartingWith(Text.of("problem_catching_up"));
         }
     }
 
@@ -258,7 +260,8 @@ assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageStartin
             newsroom.awaitState(1, Standing.State.SERVING);
 
             assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_catching_up"));
-            Polling.await("a warning", () -> newsroom.host(1).warnings().toString().contains("Retire no"));
+            Polling.await(
+                    "a warning", () -> newsroom.host(1).warnings().toString().contains("Retire no"));
             newsroom.network.tap = (_, _, _) -> {};
             Polling.await("the warning to go", () -> newsroom.host(1).warnings().isEmpty());
             assertThat(newsroom.itemsAt(1)).containsExactlyInAnyOrderElementsOf(newsroom.itemsAt(2));
@@ -296,11 +299,13 @@ assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageStartin
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.stop(2);
             newsroom.start(2, 1 << 20);
-newsroom.awaitCaughtUp();
+            newsroom.awaitCaughtUp();
             SourceKeys first = newsroom.newSource();
             assertThat(newsroom.send(first, "fits", FILE)).isEqualTo(2);
             assertThat(newsroom.send(newsroom.newSource(), "does not", FILE)).isEqualTo(1);
-            Polling.await("host 2 to miss it", () -> !newsroom.host(2).store().standing().hasAllChunks());
+            Polling.await(
+                    "host 2 to miss it",
+                    () -> !newsroom.host(2).store().standing().hasAllChunks());
             newsroom.sync(ada);
 
             assertThat(newsroom.connect(ada).delete(List.of(first.thread().id())))
@@ -375,7 +380,7 @@ newsroom.awaitCaughtUp();
                 newsroom.start(host);
                 NewsroomHost restarted = newsroom.host(host);
                 Polling.await("a sweep", () -> restarted.warnings().toString().contains("date differs"));
-newsroom.awaitState(host, Standing.State.SERVING);
+                newsroom.awaitState(host, Standing.State.SERVING);
             }
             newsroom.awaitCaughtUp();
 
@@ -406,8 +411,7 @@ newsroom.awaitState(host, Standing.State.SERVING);
             for (int host = 1; host <= 3; host++) {
                 newsroom.tamper(
                         host,
-                        (request, honest) -> Wire.gets(request, lost) ? Wire.without(newsroom, lost, honest)
-                                : honest);
+                        (request, honest) -> Wire.gets(request, lost) ? Wire.without(newsroom, lost, honest) : honest);
             }
             Path folder = Files.createDirectory(root.resolve("saved"));
             var lines = new ArrayList<String>();
@@ -440,7 +444,8 @@ newsroom.awaitState(host, Standing.State.SERVING);
                     + Encoding.hex(visit.read().replies().getFirst().id());
             try (var site = new LocalSite(0, new ConversationSite(visit))) {
                 var absent = Response.Declined.as(Refusal.Reason.NOT_HELD);
-                Wire.tamperWithAll(newsroom, (request, honest) -> request instanceof Request.GetChunk ? absent : honest);
+                Wire.tamperWithAll(
+                        newsroom, (request, honest) -> request instanceof Request.GetChunk ? absent : honest);
                 assertThatThrownBy(() -> get(site, file)).isInstanceOf(IOException.class);
                 assertThat(get(site, "")).asString(UTF_8).contains("none of the newsroom’s servers has it");
 
@@ -486,14 +491,15 @@ newsroom.awaitState(host, Standing.State.SERVING);
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
             Wire.leaveOneWriter(newsroom, 2);
-FakeTransports.Tap oneWriter = newsroom.network.tap;
-var offered = new AtomicBoolean();
-newsroom.network.tap = (from, to, request) -> {
-oneWriter.on(from, to, request);
-if (Wire.writesLetter(newsroom.parse(request))) offered.set(true);
-};
+            FakeTransports.Tap oneWriter = newsroom.network.tap;
+            var offered = new AtomicBoolean();
+            newsroom.network.tap = (from, to, request) -> {
+                oneWriter.on(from, to, request);
+                if (Wire.writesLetter(newsroom.parse(request))) offered.set(true);
+            };
             SourceSession visit = newsroom.visit(newsroom.newSource());
-            var cancelled = new FutureTask<>(() -> visit.send("tip", List.of(), (_, _, _) -> { if (offered.get()) Thread.currentThread().interrupt();
+            var cancelled = new FutureTask<>(() -> visit.send("tip", List.of(), (_, _, _) -> {
+                if (offered.get()) Thread.currentThread().interrupt();
             }));
             Thread.startVirtualThread(cancelled);
             assertThatThrownBy(cancelled::get).hasCauseInstanceOf(Problem.class);
@@ -541,5 +547,4 @@ if (Wire.writesLetter(newsroom.parse(request))) offered.set(true);
             lines.add(text);
         }
     }
-
 }

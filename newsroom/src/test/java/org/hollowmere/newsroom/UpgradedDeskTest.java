@@ -1,42 +1,42 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.protocol.Request;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import org.hollowmere.newsroom.journalist.JournalistStore;
-import java.lang.reflect.InvocationTargetException;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.hollowmere.newsroom.source.SourceSession;
-import org.junit.jupiter.api.Test;
-import org.hollowmere.store.Polling;
-import java.lang.reflect.InvocationHandler;
-import java.nio.file.Path;
-import org.hollowmere.newsroom.admin.Administration;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.hollowmere.newsroom.format.Phrase;
-import org.hollowmere.newsroom.format.SourceKeys;
-import java.io.ByteArrayOutputStream;
-import org.hollowmere.testing.Disks;
-import org.hollowmere.newsroom.text.Text;
-import org.junit.jupiter.api.AfterEach;
-import org.hollowmere.newsroom.journalist.Labels;
-import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.parallel.Execution;
-import java.util.List;
-import org.hollowmere.newsroom.source.SourceThread;
-import java.util.Arrays;
-import org.junit.jupiter.api.Tag;
-import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.journalist.Backup;
-import java.util.Optional;
-import java.io.IOException;
-import org.hollowmere.store.platform.Platform;
-import java.util.ArrayList;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.format.Phrase;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.journalist.Labels;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.source.SourceThread;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Desks, a backup and phrases that 179b17f6 left in the middle of their work. MakeDesks.java.txt, beside the data, tells their story. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -51,7 +51,8 @@ class UpgradedDeskTest {
         this.root = root;
         Disks.copy(DATA, root);
         int day = Integer.parseInt(Files.readString(root.resolve("day")));
-        newsroom = FakeNewsroom.notStarted(root, Administration.migrate(root.resolve("admin"), Optional.empty(), day), day);
+        newsroom = FakeNewsroom.notStarted(
+                root, Administration.migrate(root.resolve("admin"), Optional.empty(), day), day);
         for (int host = 1; host <= 2; host++) newsroom.start(host);
         newsroom.publish();
         newsroom.awaitCaughtUp();
@@ -70,10 +71,17 @@ class UpgradedDeskTest {
 
         SourceKeys answered = source("answered");
         assertHasEverything(ada, answered, source("unfetched"));
-        assertThat(ada.thread(answered.thread().id().name()).labels()).matches(Labels::starred).matches(labels -> labels.draft().equals("a draft"));
+        assertThat(ada.thread(answered.thread().id().name()).labels())
+                .matches(Labels::starred)
+                .matches(labels -> labels.draft().equals("a draft"));
         assertThat(newsroom.replies(answered)).containsExactly("Ada: a reply", "Ada: kept");
         assertThat(newsroom.visit(source("deleted")).read().tipsStored()).isZero();
-        Polling.await("the notice to end", () -> newsroom.host(1).status().filter(status -> status.daysToFirstUnseenExpiry().isEmpty()).isPresent());
+        Polling.await(
+                "the notice to end",
+                () -> newsroom.host(1)
+                        .status()
+                        .filter(status -> status.daysToFirstUnseenExpiry().isEmpty())
+                        .isPresent());
     }
 
     @Test
@@ -97,7 +105,8 @@ class UpgradedDeskTest {
             }
         };
         JournalistStore ada = newsroom.unlock(folder);
-        var watched = (Platform) Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, watcher);
+        var watched = (Platform)
+                Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, watcher);
         ScopedValue.where(Platform.SIMULATED, watched).call(() -> newsroom.sync(ada));
 
         assertThat(killed).hasSizeGreaterThan(10);
@@ -119,15 +128,20 @@ class UpgradedDeskTest {
 
         assertThat(newsroom.sync(restored)).containsExactly(Text.of("warning_foreign_keys"));
 
-        assertThat(FakeNewsroom.texts(restored)).containsExactlyInAnyOrder("first", "a reply", "second", "junk", "nobody has this");
-        assertThat(FakeNewsroom.attachment(restored, source("unfetched"))).isEqualTo(InMemory.random("scan", 2000).bytes());
+        assertThat(FakeNewsroom.texts(restored))
+                .containsExactlyInAnyOrder("first", "a reply", "second", "junk", "nobody has this");
+        assertThat(FakeNewsroom.attachment(restored, source("unfetched")))
+                .isEqualTo(InMemory.random("scan", 2000).bytes());
     }
 
     @Test
     void aDeskThatWasNeverOpenedIsNotWarnedOfALossAndARemovedOneStaysRemoved() throws Exception {
         JournalistStore cy = newsroom.unlock(root.resolve("Cy"));
         assertThat(newsroom.sync(cy)).singleElement().asString().startsWith("Messages that this desk could not open");
-        assertThat(newsroom.visit(newsroom.newSource()).send("new", List.of(), Upload.ProgressListener.NONE).readers()).containsExactly("Ada", "Cy");
+        assertThat(newsroom.visit(newsroom.newSource())
+                        .send("new", List.of(), Upload.ProgressListener.NONE)
+                        .readers())
+                .containsExactly("Ada", "Cy");
 
         JournalistStore ben = newsroom.unlock(root.resolve("Ben"));
         assertThatThrownBy(() -> newsroom.sync(ben)).hasMessageStartingWith(Text.of("problem_not_in_roster"));
@@ -143,7 +157,8 @@ class UpgradedDeskTest {
         assertThat(thread.warnings()).containsExactly(Text.of("source_unverified"));
         var file = new ByteArrayOutputStream();
         assertThat(visit.copyFile(thread.replies().getFirst(), 0, file)).isTrue();
-        assertThat(file.toByteArray()).isEqualTo(InMemory.random("contract", 500).bytes());
+        assertThat(file.toByteArray())
+                .isEqualTo(InMemory.random("contract", 500).bytes());
         visit.delete(thread.replies().getFirst());
         assertThat(visit.read().replies()).isEmpty();
 
@@ -164,10 +179,13 @@ class UpgradedDeskTest {
         return Phrase.parse(Files.readString(root.resolve("phrase-" + name))).stretch(newsroom.invitation.newsroom());
     }
 
-    private static void assertHasEverything(JournalistStore desk, SourceKeys answered, SourceKeys unfetched) throws IOException {
+    private static void assertHasEverything(JournalistStore desk, SourceKeys answered, SourceKeys unfetched)
+            throws IOException {
         assertThat(FakeNewsroom.texts(desk)).containsExactly("nobody has this", "first", "a reply", "second", "kept");
-        assertThat(FakeNewsroom.attachment(desk, answered)).isEqualTo(InMemory.random("ledger", 1000).bytes());
-        assertThat(FakeNewsroom.attachment(desk, unfetched)).isEqualTo(InMemory.random("scan", 2000).bytes());
+        assertThat(FakeNewsroom.attachment(desk, answered))
+                .isEqualTo(InMemory.random("ledger", 1000).bytes());
+        assertThat(FakeNewsroom.attachment(desk, unfetched))
+                .isEqualTo(InMemory.random("scan", 2000).bytes());
     }
 
     private static String stateOf(Path folder) throws IOException {

@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,15 +21,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.store.protocol.Request;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.rpc.Timeouts;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -118,8 +116,7 @@ class UploadTest {
                     othersAnswer.completeOnTimeout(true, 1, TimeUnit.SECONDS);
                     end.join();
                 }
-                if (!to.equals(first)
-                        && Wire.writes(request, NewsroomRecord.Kind.FILES)) othersAnswer.join();
+                if (!to.equals(first) && Wire.writes(request, NewsroomRecord.Kind.FILES)) othersAnswer.join();
             };
             assertThat(newsroom.send(newsroom.newSource(), "", FILE)).isGreaterThanOrEqualTo(2);
             end.complete(null);

@@ -30,8 +30,10 @@ record Opening(GroupClient group, RosterFile file) {
                 group.view().group(),
                 file.seatings().stream().filter(this::unseatsSeizedHost).toList()));
 
-        boolean looksNew = hosts.standings().values().stream().noneMatch(it -> it.state() == Standing.State.SERVING || (it.state().isDonor() && !it.founding()));
-if (!acceptLoss && !(isNew && looksNew)) return;
+        boolean looksNew = hosts.standings().values().stream()
+                .noneMatch(it ->
+                        it.state() == Standing.State.SERVING || (it.state().isDonor() && !it.founding()));
+        if (!acceptLoss && !(isNew && looksNew)) return;
         var operator = new Operator(group, file.warrant().orElseThrow(Opening::noWarrant));
         if (isNew && looksNew) awaitThirdHost(timeouts);
         switch (isNew && looksNew ? operator.found(timeouts.response()) : operator.acceptLoss(timeouts.response())) {

@@ -244,7 +244,9 @@ public final class Upload {
                 && answering.stream().noneMatch(each -> each.isWhole() || mayTakeChunks(each));
         boolean allSettled = answering.stream().allMatch(Replica::isSettled);
         // A host that did not answer the offer may have copied the item since. Files take longer.
-boolean gaveOthersTime = now.isAtLeast(Assurance.TWO_HOSTS) || (!offered && (item.manifest().chunks() == 0 || Futures.hasPassed(timeouts.straggler(), firstCopyAt)));
+        boolean gaveOthersTime = now.isAtLeast(Assurance.TWO_HOSTS)
+                || (!offered
+                        && (item.manifest().chunks() == 0 || Futures.hasPassed(timeouts.straggler(), firstCopyAt)));
         finished = now.isAtLeast(Assurance.CONFIRMED)
                 || (allSettled
                         && (receipts.answered().failures().isEmpty() || (now != Assurance.NONE && gaveOthersTime)));

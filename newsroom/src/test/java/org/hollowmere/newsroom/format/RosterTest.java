@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.format;
 
-import org.hollowmere.core.wire.WireReader;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.newsroom.format.Example.DAY;
 import static org.hollowmere.newsroom.format.Example.ada;
@@ -13,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.RosterEntry.Dismissal;
 import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.RosterEntry.Hiring;

@@ -36,7 +36,6 @@ class SealedLetterTest {
         Item tip = tipAfter(List.of(earlier));
 
         assertThat(SealedLetter.open(tip, Example.BENS_KEY).seen().tags()).containsExactly(SeenTips.tagOf(earlier));
-        assertThat(SealedLetter.postscript(tip, Example.SOURCE)).startsWith(7, 0);
         assertThat(tip.payload()).hasSameSizeAs(Example.reply().payload());
     }
 
@@ -188,7 +187,6 @@ class SealedLetterTest {
                 Example.SOURCE,
                 Example.directory(),
                 false,
-                new byte[] {7},
                 SeenTips.of(seen),
                 Example.random("tip"));
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.upgrade.OldHostKey;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,6 @@ class TypingTest {
     @Test
     void aHostKeyOfTheFirstVersionIsNotCalledTruncated() {
         String old = Encoding.armour("hollowmere:host-secret:", new byte[] {1, 0});
-        assertThatThrownBy(() -> HostKey.parse(old)).hasMessageContaining("another version");
+        assertThatThrownBy(() -> OldHostKey.parseAny(old)).hasMessageContaining("another version");
     }
 }
