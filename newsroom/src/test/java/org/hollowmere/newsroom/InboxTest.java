@@ -20,19 +20,19 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
-import org.hollowmere.newsroom.host.HostStatus;
+import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.Inbox;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.Search;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -252,7 +252,7 @@ class InboxTest {
         }
     }
 
-    private static HostStatus statusAfterRestart(FakeNewsroom newsroom) throws Exception {
+    private static NewsroomStatus statusAfterRestart(FakeNewsroom newsroom) throws Exception {
         newsroom.stop(1);
         newsroom.start(1);
         newsroom.awaitCaughtUp();
