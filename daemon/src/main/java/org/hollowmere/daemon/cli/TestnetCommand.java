@@ -46,7 +46,7 @@ final class TestnetCommand {
             @Option(
                             names = "--newsroom",
                             description =
-                                    "Also set up a newsroom: hosts on the last two routers, DIR/invitation, and DIR/desk with the passphrase 'testnet'.")
+                                    "Also set up a newsroom: hosts on the last three routers, DIR/invitation, and DIR/desk with the passphrase 'testnet'.")
                     boolean withNewsroom,
             @Mixin Options options)
             throws Problem {

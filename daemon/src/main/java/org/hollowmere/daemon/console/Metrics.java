@@ -83,7 +83,7 @@ final class Metrics {
                 gauge("newsroom_warnings", "Number of the host's warnings in `hollowmere status`.", host.warnings()),
                 flag(
                         "newsroom_unseen_mail_expiring",
-                        "Whether mail that no desk has fetched in full expires within a week.",
+                        "Whether mail that no desk has fetched in full is within a week of its date, or past it.",
                         host.isUnseenMailExpiring()));
     }
 

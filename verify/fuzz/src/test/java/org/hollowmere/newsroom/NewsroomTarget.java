@@ -1,5 +1,11 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.group.View;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -15,8 +21,6 @@ import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.store.wire.Encoding;
 
 /**
@@ -34,10 +38,14 @@ public final class NewsroomTarget implements Target {
     public void run(Input in) throws Malformed {
         switch (in.below(4)) {
             case 0 -> {
-                byte[] request = in.rest();
-                checkSame(request, Request.parse(request, NEWSROOM).toBytes());
+                byte[] record = in.rest();
+                checkSame(record, NewsroomRecord.parse(record, NEWSROOM).toBytes());
             }
-            case 1 -> Response.parse(in.rest(), NEWSROOM);
+            case 1 -> {
+                View nobody = View.empty(NEWSROOM.group());
+                if (in.below(2) == 0) Request.Envelope.parse(in.rest(), nobody);
+                else Response.Envelope.parse(in.rest(), nobody, new Address(NEWSROOM.reveal()));
+            }
             case 2 -> {
                 byte[] letter = new WireWriter().bytes(THREAD).bytes(in.rest()).toBytes();
                 checkSame(letter, Encoding.bytesOf(Encoding.whole(letter, Letter::read)::write));
