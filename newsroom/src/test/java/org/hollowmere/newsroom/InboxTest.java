@@ -197,7 +197,7 @@ class InboxTest {
             };
             assertThat(newsroom.sync(ada)).singleElement(STRING).contains("could not be fetched");
             newsroom.network.daysAhead = 25;
-            assertThat(newsroom.sync(ada)).anyMatch(warning -> warning.contains("will erase some of those files"));
+            assertThat(newsroom.sync(ada)).anyMatch(warning -> warning.contains("may erase some of those files"));
         }
     }
 

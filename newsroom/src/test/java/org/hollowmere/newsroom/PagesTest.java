@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.record.Refusal;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,7 +22,7 @@ import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.Search;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.RandomDelay;
@@ -112,8 +114,8 @@ class PagesTest {
                 Polling.await(
                         "a sign of waiting", () -> ask(site, "GET", "state").contains("0 bytes of 1.0 kB"));
 
-                newsroom.tamper(1, (_, _) -> new Response.Refused(Response.Refusal.NOT_ALLOWED));
-                newsroom.tamper(2, (_, _) -> new Response.Refused(Response.Refusal.NOT_ALLOWED));
+                newsroom.tamper(1, (_, _) -> Response.Declined.as(Refusal.Reason.NOT_ALLOWED));
+                newsroom.tamper(2, (_, _) -> Response.Declined.as(Refusal.Reason.NOT_ALLOWED));
                 stopped.complete(null);
                 Polling.await(
                         "the failure", () -> ask(site, "GET", "state").contains(Text.of("problem_file_not_fetched")));

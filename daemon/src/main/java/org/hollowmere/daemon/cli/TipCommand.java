@@ -260,6 +260,7 @@ final class TipCommand implements Callable<Integer> {
         private void report(SourceSession.Sent sent, Phrase phrase, boolean isNew) throws Problem {
             Map<String, Object> result =
                     Json.object("phrase", phrase.revealText(), "copies", sent.copies(), "readers", sent.readers());
+            result.put("state", sent.state());
             String advice = isNew ? "\n" + Text.of("phrase_after_sending", phrase.revealText()) : "";
             output.show(result, sent.describe() + advice);
         }

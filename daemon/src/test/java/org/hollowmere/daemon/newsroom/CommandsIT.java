@@ -75,8 +75,19 @@ class CommandsIT {
                 .matches(reply -> reply.text("from").equals("Ada Lindqvist")
                         && reply.text("text").equals("needle-reply"));
         assertThat(home).isEmptyDirectory();
+        NEWSROOM.kill(second);
+        NEWSROOM.start(second);
         assertATerminalIsAskedBeforeSendingUnchecked(invitation);
         assertAScriptDoesNotSendAfterAWarning(home, invitation);
+
+        assertThat(RealNewsroom.json(NEWSROOM.tip(home, "", "send", invitation, "--message", "urgent", "--json")))
+                .singleElement()
+                .matches(result -> result.text("state").equals("two_disks") && result.number("copies") == 1);
+        try (Run list = NEWSROOM.desk("list")) {
+            Run.Result result = list.finish();
+            assertThat(result.succeeded()).contains("urgent");
+            assertThat(result.err()).contains("there may be more messages");
+        }
     }
 
     /** The caller goes on to read the reply. */
@@ -108,7 +119,7 @@ class CommandsIT {
         }
     }
 
-    /** One host is down. Each option takes back one of the things that {@code --testnet} stands for. */
+    /** One host is down, and another has restarted. Each option takes back one of the things that {@code --testnet} stands for. */
     private static void assertAScriptDoesNotSendAfterAWarning(Path home, Path invitation) throws Exception {
         for (String warning : List.of("send-unchecked", "small-network")) {
             try (Run script = NEWSROOM.tip(home, "", "send", invitation, "--message", "unasked", "--no-" + warning)) {
@@ -143,7 +154,7 @@ class CommandsIT {
     }
 
     private static Path chunks(int host) {
-        return NEWSROOM.router(host).data().resolve("newsroom/files");
+        return NEWSROOM.router(host).data().resolve("newsroom/chunks");
     }
 
     private static long storedBytes(int host) throws IOException {

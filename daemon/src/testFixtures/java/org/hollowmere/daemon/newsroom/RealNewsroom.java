@@ -28,7 +28,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 /** What {@code testnet up --newsroom} makes, for one test class. It fails if any router logs an exception. */
 final class RealNewsroom implements BeforeAllCallback, AfterAllCallback {
     static final int ROUTERS = 12;
-    static final List<Integer> HOSTS = List.of(ROUTERS - 2, ROUTERS - 1);
+    static final List<Integer> HOSTS = List.of(ROUTERS - 3, ROUTERS - 2, ROUTERS - 1);
 
     private @Nullable Testnet testnet;
 

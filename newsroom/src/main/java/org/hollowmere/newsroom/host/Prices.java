@@ -1,5 +1,9 @@
 package org.hollowmere.newsroom.host;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import org.hollowmere.store.platform.Futures;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -19,7 +23,7 @@ final class Prices {
 
     private final long quota;
     private final RateMeter arrivals = new RateMeter(ARRIVALS_SPAN.toMillis());
-    private final AtomicBoolean refusedForSpace = new AtomicBoolean();
+    private final Map<Tag, Long> refusedForSpaceAt = new ConcurrentHashMap<>();
     private final Runnable onRefusedForSpace;
 
     Prices(long quota, Runnable onRefusedForSpace) {
@@ -34,7 +38,7 @@ final class Prices {
     Optional<Refusal> charge(Holdings holdings, Tag account, long bytes, int paid) throws IOException {
         Usage.Space space = Usage.of(quota, holdings).of(account);
         if (bytes > 0 && !space.fits(bytes)) {
-            if (paid > 0 && !refusedForSpace.getAndSet(true)) onRefusedForSpace.run();
+            if (paid > 0 && refusedForSpaceAt.put(account, Platform.current().nanoTime()) == null) onRefusedForSpace.run();
             return Optional.of(Refusal.of(Refusal.Reason.QUOTA));
         }
         long now = TimeUnit.NANOSECONDS.toMillis(Platform.current().nanoTime());
@@ -45,8 +49,9 @@ final class Prices {
         return Optional.empty();
     }
 
-    /** Whether anything was refused for lack of space since this was last asked. Any thread may ask. */
-    boolean takeRefusedForSpace() {
-        return refusedForSpace.getAndSet(false);
+    /** Whether anything was refused for lack of space within the last hour. Any thread may ask. */
+    boolean hasRefusedForSpace() {
+        refusedForSpaceAt.values().removeIf(time -> Futures.hasPassed(ARRIVALS_SPAN, time));
+        return !refusedForSpaceAt.isEmpty();
     }
 }

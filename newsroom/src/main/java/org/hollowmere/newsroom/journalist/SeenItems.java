@@ -44,10 +44,6 @@ final class SeenItems {
         Seen as(State changed) {
             return new Seen(expires, roster, changed);
         }
-
-        boolean isSettled() {
-            return state == State.RELEASED || state == State.DELETED;
-        }
     }
 
     private static final int FINAL = Integer.MAX_VALUE;
@@ -128,9 +124,13 @@ final class SeenItems {
                 && !mayHaveForgotten(seen.expires)));
     }
 
-    /** Call this only if the desk has every letter that expired before {@code day}. Others than the settled ones are kept for longer. */
-    void forgetExpired(int day, int dayForUnsettled) throws IOException {
-        Predicate<Seen> isDue = seen -> seen.expires < (seen.isSettled() ? day : dayForUnsettled);
+    /** Call this only if the desk has every letter that expired before {@code day}. One that has yet to be released is kept. */
+    void forgetExpired(int day, int dayForUnopened) throws IOException {
+        Predicate<Seen> isDue = seen -> switch (seen.state) {
+case OPENED -> false;
+case RELEASED, DELETED -> seen.expires < day;
+case UNOPENED, NOT_RECORDED -> seen.expires < dayForUnopened;
+};
         int latest = items.values().stream()
                 .filter(isDue)
                 .mapToInt(Seen::expires)

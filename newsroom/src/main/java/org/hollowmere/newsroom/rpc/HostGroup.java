@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.rpc;
 
+import org.hollowmere.store.rpc.Timeouts;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -239,9 +241,10 @@ public final class HostGroup {
         return records;
     }
 
-    /** For one request. */
+    /** For one request. A fault at this end is reported soon, and those who can wait for the line ask again. */
     Duration limit() {
-        return network().timeouts().response();
+        Timeouts timeouts = network().timeouts();
+        return network().isOffline() || network().lacksSafeRoute() ? timeouts.straggler() : timeouts.response();
     }
 
     static boolean anyServes(Quorum quorum) {

@@ -65,7 +65,7 @@ public interface MailReader {
                                     throw new Enough();
                                 }
                                 last.set(page);
-                                if (Futures.hasPassed(hosts.limit().multipliedBy(MAX_TIMEOUTS), startedAt))
+                                if (Futures.hasPassed(hosts.network().timeouts().response().multipliedBy(MAX_TIMEOUTS), startedAt))
                                     throw new Enough();
                             });
         } catch (Enough _) {

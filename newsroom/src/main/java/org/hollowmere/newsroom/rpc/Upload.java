@@ -337,12 +337,10 @@ public final class Upload {
         }
     }
 
-    /** A host that has yet to answer counts, unless it is known to be silent. */
+    /** A host that has yet to answer counts, since the first chunks are sent as soon as any host has. */
     private synchronized boolean hasAlternativeTo(Address receiver) {
         return hosts.client().hosts().stream()
-                .anyMatch(host -> !host.equals(receiver)
-                        && !hosts.client().isSuspected(host)
-                        && !(replicas.containsKey(host) && replicaOf(host).isSettled()));
+                .anyMatch(host -> !host.equals(receiver) && !(replicas.containsKey(host) && replicaOf(host).isSettled()));
     }
 
     private synchronized boolean isOver(ProgressListener listener) throws Problem {

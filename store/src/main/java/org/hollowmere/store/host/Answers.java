@@ -145,7 +145,9 @@ final class Answers {
 
     private Response open(boolean founding) throws IOException {
         return parts.shelf().read(_ -> {
-            if (parts.shelf().trust() == Trust.EMPTY) parts.shelf().setTrust(founding ? Trust.FOUNDING : Trust.USED);
+            // A disk is marked as used just before its host serves. A repeated request must not show that early.
+            if (parts.shelf().trust() != Trust.EMPTY) return new Response.Done();
+            parts.shelf().setTrust(founding ? Trust.FOUNDING : Trust.USED);
             parts.seat().setTrust(parts.shelf().trust());
             return new Response.Done();
         });
