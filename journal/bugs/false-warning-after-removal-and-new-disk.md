@@ -1,7 +1,7 @@
 # A desk is warned of a loss when one host is replaced and one then gets a new disk
 
     Findings: new
-    Status: no fix is possible
+    Status: fixed
     Test: LossWarningTest
 
 **How it shows.** Between two checks of a desk, a host is added, another is removed with a plain `publish`, and one of those that stay loses its disk, goes back to one from before the removal, or finds damage, and catches up. The desk says that mail may have been lost. None is, and T16 promises no alarm.
@@ -40,3 +40,6 @@ Host 2 can end world B with any disk, so the argument covers an old one and a da
 So any rule that ends this warning also keeps silent about a lost tip.
 
 **To avoid it,** let the desks check after a removal, before a disk is replaced.
+
+**Cure.** The proof needs world B, in which two hosts confirm a tip without the third. On [the store](../decisions/newsroom-clients-on-the-store.md) a host that has started confirms nothing until both other seats have answered, so that world is gone.
+Changes that are made one at a time never move the time of the last break. `norDoesReplacingADiskAfterThat` passes, and so does the test that broke the inventory.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: CheckpointTest
+    Test: LossWarningTest
 
 It takes two copies of the administrator's folder that are both used, and the loss of both copies of a letter. To avoid it, `adopt` before `add-host`.
 

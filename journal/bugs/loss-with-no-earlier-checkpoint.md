@@ -1,7 +1,7 @@
 # A reader who looks like a newcomer is not warned of mail that two hosts have lost
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: LossWarningTest
 
 It takes the loss of both copies of a letter, and of everything that shows that its reader had been there before. So copy a desk with `desk backup`, and replace no disk until the other hosts have caught up.
@@ -21,7 +21,7 @@ Hosts could say how long they have run, and the roster says when a journalist wa
 In the second, the hosts end up holding just what they would if the later tip were the source's first. A tip could leave out the run of every host that has not caught up. But if the other host is silent then, the tip would have no run at all,
 and its source would be warned after a single restart, against T16.
 
-**The second reader does not agree that no fix is possible**, so this stays open. Both pairs of histories are alike only for the programs as they are.
+**The second reader does not agree that no fix is possible**, so this stayed open. Both pairs of histories are alike only for the programs as they are.
 
 - A desk could take its first checkpoint when it is made, so that every copy of its folder has one. Making a desk would then need the network and running hosts, or leave the gap as it is. This was not built.
 - The hosts cannot tell a first tip from a later one, but the source's program knows that it could not read them all. That mended the case in which the silent host is back in time, and has caught up.
@@ -29,3 +29,6 @@ and its source would be warned after a single restart, against T16.
 
 **An attempt that failed.** Such a visit left out every run that had not caught up, even if none remained. The second test then passed. But the source was warned as well when the silent host came back with all its mail,
 and nothing more had happened, and would be for as long as that tip was stored. To heed such a checkpoint only while no earlier tip is stored would just put that off until the earlier one expires or is deleted.
+
+**Cure.** On [the store](../decisions/newsroom-clients-on-the-store.md), the hosts say when they may last have lost confirmed mail, so a reader needs no state that could be lost with it.
+A desk notes when it was made, which every copy of its folder has, and is warned of any later break. A source is given the time of the break, and knows whether they wrote before it. Both tests pass.

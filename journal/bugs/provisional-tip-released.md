@@ -1,7 +1,7 @@
 # A host with an old disk can release a held-back tip to a removed journalist
 
     Findings: new
-    Status: no fix is possible
+    Status: fixed
     Test: RemovedJournalistTest
 
 If a host comes back with a disk from before a journalist and another host were removed, and that removed host answers while the present ones are down, the removed journalist can fetch a tip that was sent meanwhile. The source was warned that the list
@@ -21,3 +21,9 @@ beside the host's key, outside its backups, as a floor.
 who writes after the removed host has answered sends an ordinary tip, which nothing holds back. A floor beside the key goes back with the rest of a restored machine.
 
 **Attacked.** A third reader asked whether [a roster's list of changes](spare-removal-undoes-another.md) helps. It does not: only later rosters list the two removals, and none of the three parties has one.
+
+**Cure.** The proof needs a restored host that takes the removed one's word. On [the store](../decisions/newsroom-clients-on-the-store.md) it waits for both other seats, and the third knows of the replacement. Until then it lists no provisional tip,
+and no desk reads unless a host serves. The test tells the story with three hosts, and passes.
+
+**What remains** takes two faults: the old disk, and a second host that is hostile or knows of neither removal. A replaced host that never heard of it, and has not restarted, still serves. Beside the old disk it can take a tip
+that is sealed to the removed journalist, and list it to them. The source is warned first that the list could name someone who has left.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: CheckpointTest
+    Test: LossWarningTest
 
 **How it showed.** Found by a tester of the operator's tools, on real processes. A spare folder added a host before `adopt`. That host and one which the spare had never known confirmed a tip, and both lost their disks. Neither the desk nor an earlier source was warned, which breaks T15.
 

@@ -72,7 +72,7 @@ class HostileHostTest {
             newsroom.hire("Ada");
             Response withoutBen = Wire.directoryNow(newsroom);
             newsroom.hire("Ben");
-            Wire.showDirectory(newsroom, 1, withoutBen);
+            newsroom.tamper(1, (request, honest) -> Wire.readsDirectory(request) ? withoutBen : honest);
             SourceSession visit = newsroom.visit(newsroom.newSource());
             newsroom.network.daysAhead = 7;
             assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
@@ -132,7 +132,7 @@ class HostileHostTest {
             assertThat(FakeNewsroom.texts(ben)).containsExactly("withheld");
             newsroom.stop(2);
             newsroom.sync(ada);
-            assertThat(ada.inbox().threads()).isEmpty();
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("withheld");
         }
     }
 

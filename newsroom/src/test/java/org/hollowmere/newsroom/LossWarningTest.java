@@ -178,6 +178,7 @@ class LossWarningTest {
             newsroom.stop(2);
             newsroom.network.daysAhead = days;
             newsroom.start(added);
+Polling.await("host 1 to hear of it", () -> newsroom.host(1).store().standing().view().runs().size() == 3);
 
             assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip"))
                     .hasMessageStartingWith(Text.of("problem_catching_up"));
@@ -406,6 +407,30 @@ class LossWarningTest {
             signWithAnEarlierRun(newsroom, 1);
 
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isOne();
+        }
+    }
+
+    /** Nothing is inferred from when the changes were signed, or from which copy of the folder signed them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theAddedHostMayHaveSharedMailWithOneThatStayed(boolean otherLeaves, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            int added = newsroom.admin.addHost();
+            newsroom.start(added);
+            newsroom.awaitCaughtUp();
+            int successor = otherLeaves ? newsroom.admin.replaceHost("2", Administration.Leaving.LOST) : 2;
+            newsroom.cutOff(1);
+            assertThat(newsroom.send(newsroom.newSource(), "on hosts 2 and 3")).isEqualTo(2);
+
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(2));
+            newsroom.loseDisk(added);
+            Wire.heal(newsroom);
+            newsroom.start(successor);
+            newsroom.acceptLoss();
+
+            assertWarnedOfLostTip(newsroom, ada);
         }
     }
 

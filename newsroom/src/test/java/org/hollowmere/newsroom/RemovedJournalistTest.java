@@ -225,9 +225,9 @@ class RemovedJournalistTest {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
             var _ = abandonAHiringAtTheFirstHost(newsroom);
-            Address first = newsroom.key(1).address();
-            newsroom.network.tap = (_, to, request) -> {
-                if (!to.equals(first) && Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.ROSTER_ENTRY))
+            
+            newsroom.network.tap = (_, _, request) -> {
+                if ( Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.ROSTER_ENTRY))
                     throw new IOException("cut");
             };
 
@@ -278,7 +278,7 @@ class RemovedJournalistTest {
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(host, (request, honest) -> {
                     if (Wire.listsBoxes(request)) listed.set(true);
-                    return Wire.readsDirectory(request) && !listed.get() ? withoutBen : honest;
+                    return Wire.readsDirectory(request) && !listed.get() ? Wire.asAsked(newsroom, request, withoutBen) : honest;
                 });
             }
             HostGroup hosts = newsroom.dial();

@@ -303,7 +303,7 @@ class SendingAgainTest {
                 newsroom.tamper(
                         host,
                         (request, honest) -> request instanceof Request.Check && early.getAndSet(false)
-                                ? Wire.holdings(honest, SendingAgainTest::partOf)
+                                ? Wire.holdings(honest, held -> held.isDeleted() ? held : partOf(held))
                                 : honest);
             }
             assertThat(second.send("again", List.of(FILE), QUIET).copies()).isEqualTo(2);

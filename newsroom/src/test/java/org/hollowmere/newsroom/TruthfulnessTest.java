@@ -111,7 +111,8 @@ class TruthfulnessTest {
             newsroom.awaitCaughtUp();
             assertThat(newsroom.network.withRealRetry(() -> visit.recount(sent).isConfirmed()))
                     .isTrue();
-            assertThat(newsroom.sync(ada)).isEmpty();
+            // Two hosts were away at once, and either disk may have been an old one.
+assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_may_have_lost"));
         }
     }
 
@@ -261,7 +262,7 @@ class TruthfulnessTest {
 
             assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_catching_up"));
             Polling.await(
-                    "a warning", () -> newsroom.host(1).warnings().toString().contains("Retire no"));
+                    "a warning", () -> newsroom.host(1).warnings().toString().contains("has not caught up"));
             newsroom.network.tap = (_, _, _) -> {};
             Polling.await("the warning to go", () -> newsroom.host(1).warnings().isEmpty());
             assertThat(newsroom.itemsAt(1)).containsExactlyInAnyOrderElementsOf(newsroom.itemsAt(2));

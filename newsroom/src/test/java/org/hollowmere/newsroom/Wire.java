@@ -1,5 +1,8 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Selection;
+
 import org.hollowmere.testing.Disks;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.protocol.Response;
@@ -117,7 +120,15 @@ final class Wire {
     }
 
     static void showDirectory(FakeNewsroom newsroom, int host, Response directory) throws Exception {
-        newsroom.tamper(host, (request, honest) -> readsDirectory(request) ? directory : honest);
+        newsroom.tamper(host, (request, honest) -> readsDirectory(request) ? asAsked(newsroom, request, directory) : honest);
+    }
+
+    /** With only the weeks that were asked for, since any other shows a host to be lying. */
+    static Response asAsked(FakeNewsroom newsroom, Request request, Response directory) {
+        Selection asked = ((Request.ListLog) request).selection();
+        var page = (Response.Listing) directory;
+        List<Listed> lines = page.lines().stream().filter(line -> asked.includes(newsroom.records.entryOf(parse(newsroom, line.bytes())))).toList();
+        return new Response.Listing(lines, page.next(), page.more());
     }
 
     static void heal(FakeNewsroom newsroom) {

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
+import org.hollowmere.newsroom.rpc.MailFetch;
+
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,7 +24,6 @@ import org.hollowmere.newsroom.journalist.SeenItems.Seen;
 import org.hollowmere.newsroom.journalist.SeenItems.State;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.rpc.MailReader;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
@@ -32,7 +33,7 @@ import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.wire.Encoding;
 
 /** Takes letters from the hosts into an {@link Inbox}, for one check, and remembers how far their logs were read. */
-final class LetterReader implements MailReader {
+final class LetterReader implements MailFetch.Reader {
     /** Under another roster the logs are read again, since it may vouch for replies that were passed over. */
     private record SavedCursor(int roster, Cursor cursor) {
         static SavedCursor read(WireReader in) throws Malformed {
@@ -79,7 +80,7 @@ final class LetterReader implements MailReader {
                 .orElse(Cursor.START);
         byte[] credential = Encoding.bytesOf(
                 Credential.sign(desk.profile().key(), hosts.network().address(), hosts.newsroom())::write);
-        Page last = read(hosts, Records.letters(), credential, from);
+        Page last = MailFetch.run(hosts, Records.letters(), credential, from, this);
         if (hasPostponed) last = new Page(last.found(), from, last.answered(), new Quorum(Map.of(), Map.of()), true);
         takeTombstones();
         erasures.afterFetch(last.complete().assurance() == Assurance.ALL);

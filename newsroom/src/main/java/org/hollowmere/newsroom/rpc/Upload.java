@@ -356,12 +356,15 @@ public final class Upload {
         long total = item.manifest().length();
         listener.on(stage, Math.clamp((long) sent * Manifest.CHUNK, 0, total), total);
 
-        // Chunks are sent to a second host only after one straggler's time, and its answer may take another.
-        if (stored)
-            return Futures.hasPassed(
-                    sendingChunks ? timeouts.response() : timeouts.straggler().multipliedBy(3), movedAt);
+        if (stored) return Futures.hasPassed(secondCopyTimeout(), movedAt);
         boolean awaitsLine = sent > 0 && !(stalled && hosts.network().refusesToCall());
         return Futures.hasPassed(awaitsLine ? timeouts.outage() : timeouts.response(), movedAt);
+    }
+
+    /** Chunks are sent to a second host only after one straggler's time, and asking the hosts may take another. */
+    private Duration secondCopyTimeout() {
+        if (sendingChunks) return timeouts.response();
+        return timeouts.straggler().multipliedBy(replicas.values().stream().anyMatch(this::mayTakeChunks) ? 3 : 1);
     }
 
     /** "Not sent" needs a refusal from every host. Files are different: without them no letter is sent. */

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.source;
 
+import org.hollowmere.newsroom.rpc.MailFetch;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +34,6 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.rpc.MailReader;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
@@ -110,7 +111,7 @@ public record SourceThread(
         }
         var reader = new Reader(roster, keys, today);
         try {
-            Page last = reader.read(hosts, Records.inBoxes(boxes), new byte[0], Cursor.START);
+            Page last = MailFetch.run(hosts, Records.inBoxes(boxes), new byte[0], Cursor.START, reader);
             return reader.history(view, last, hosts.missingAmong(reader.filesOfTips()));
         } catch (IOException e) {
             throw new AssertionError("it keeps nothing on a disk", e);
@@ -163,7 +164,7 @@ public record SourceThread(
     /** A reply that is shown, or has been deleted. */
     private record Numbered(int day, int number, boolean shown) {}
 
-    private static final class Reader implements MailReader {
+    private static final class Reader implements MailFetch.Reader {
         private final Roster roster;
         private final SourceKeys keys;
         private final ThreadKeys thread;
