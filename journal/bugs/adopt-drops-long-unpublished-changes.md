@@ -1,8 +1,8 @@
 # `adopt` drops a spare's new host or retention that stayed unpublished for years
 
     Findings: new
-    Status: open
-    Test: AdministrationTest
+    Status: fixed
+    Test: SpareFolderTest
 
 It takes a spare that is over 128 changes behind, and a change of its own that is older than the other copy's last 64. So publish what you sign, and check the list that `adopt` prints.
 
@@ -13,3 +13,7 @@ The host is left out and is not named, though the guide says that both copies' n
 
 **What is left to try.** Nothing was built. Keeping every such change would bring back hosts that were removed, perhaps as seized: `butBringsBackNoHostWhoseRemovalThatRosterHasForgotten`.
 A folder could record which rosters it signed itself, but a copy of the folder would have that record too. `adopt` could name each host that it drops.
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md) there is no `adopt`, and no bounded list. Seatings and dismissals merge by union, however old: `adoptKeepsAHostThatWasAddedBeforeTheOtherCopyFilledItsList`. A spare's retention that does not hold is reported.

@@ -1,7 +1,7 @@
 # A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: DuplicatedHostTest
 
 **How it shows.** Found by the developer of [the fence](duplicated-host-loses-tips.md), by reading. A router notices a duplicate at its next renewal, within about 10 s, but not in its own first 30 s, nor while it cannot reach the floodfills.
@@ -18,3 +18,7 @@ That changes the protocol, and leaves a tip with one receipt whenever two hosts 
 A source could instead refuse a run that the other host's lineage shows to be an earlier one. By reasoning, that fails whenever the other host turns back to the old machine, or has restarted, and it costs every send a round trip.
 
 `orBeforeEitherMachineHasNoticedTheOther` shows the loss, and is marked as expected to fail.
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md), two receipts count only if each names the other's run, which is the whole cure that was not built. No router need notice anything: `orBeforeEitherMachineHasNoticedTheOther`.

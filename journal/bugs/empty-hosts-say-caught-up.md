@@ -1,8 +1,8 @@
 # Hosts that have all lost their disks say that they have caught up
 
     Findings: new
-    Status: open
-    Test: LoneHostTest
+    Status: fixed
+    Test: PublicationTest
 
 It takes an empty disk at every host, or at the only one. So copy the folder `newsroom` to a host's new machine, and move one host at a time.
 
@@ -14,3 +14,8 @@ Two hosts that start empty together say so without asking. Desks and sources are
 
 **What is left to try.** Nothing was built. `publish` could warn when no host has a stored roster, but that is also so at the first publication, and the administrator's folder does not record whether there has been one.
 A host cannot simply never catch up: if the disks are really lost, T17 asks that the newsroom opens again.
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md), a disk that has never caught up gives nothing, so empty hosts stay closed, and ask for their old disks. The first `publish` founds the group, and records that in its file. After that only `--accept-loss` opens them, and readers are warned:
+`theOnlyHostDoesNotSayThatItHasCaughtUpWithoutItsMail`. A copy of the file from before the first `publish` can still found the group again, but only within 35 days of `init`.

@@ -34,3 +34,7 @@ The source and both old hosts get the same packets in both worlds, so they do th
 - *Waiting 90 s after all hosts have restarted,* as an only host does. It would cover the commonest case, in which the new hosts are up and their call is on its way. It fails whenever they are down or the old hosts were only cut off, and closes every newsroom for that long after a shared power cut.
 
 An only host is treated otherwise because there one restored disk is enough, and vouching ends that case. Here every host must be out of date at once, and vouching would not end it.
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md) the proof stands, and the case is narrower. A replacement serves only once both other seats know of it, so this takes two hosts that were replaced with `--lost` and then come back, or two disks from before a replacement. Their successors call them every minute, and copy what they have confirmed.

@@ -1,8 +1,8 @@
 # A removal that is published late can hide a loss on a host that a spare folder added
 
     Findings: new
-    Status: open
-    Test: CheckpointTest
+    Status: fixed
+    Test: SpareFolderTest
 
 It takes two copies of the administrator's folder that are both used, and the loss of both copies of a letter. To avoid it, `adopt` before `add-host`.
 
@@ -22,3 +22,7 @@ It takes two copies of the administrator's folder that are both used, and the lo
 - *X could show which removals its key lists.* That would be exact, but changes the protocol.
 
 `orHadSignedThatEarlierAndPublishedItOnlyAfterwards` builds the last roster, and is marked as expected to fail.
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md) nothing is inferred from when a change was signed. Two empty disks close the newsroom, and accepting that warns every reader: `orHadSignedThatEarlierAndPublishedItOnlyAfterwards`.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: LoneHostTest
+    Test: HostFaultsTest
 
 **How it showed.** Found by a tester of the operator's tools, on real processes. Host 1 is restored from a backup made while it was the only host. Host 3 is running, but calls only once a minute. Until then host 1 told a source that nothing was stored,
 and had a tip sealed to a journalist who had been removed. And the only host of a newsroom went on saying in `status` that it had not caught up, until something was stored.

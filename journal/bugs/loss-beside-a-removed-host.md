@@ -1,8 +1,8 @@
 # A desk is not warned when a tip is lost that a removed host had confirmed unawares
 
     Findings: new
-    Status: open
-    Test: LossWarningTest
+    Status: fixed
+    Test: HostFaultsTest, LossWarningTest
 
 It takes a removed host that runs without knowing of its removal, a second host that has forgotten the removal with its disk, silence from all the others, and then the loss of both copies. So switch a removed host off for good once it says that it can be.
 
@@ -44,3 +44,8 @@ These were tried for a cure that avoids both, by reasoning alone:
 - *Storing a handover only once the removed host has shown that it knows.* That host can be restored from a backup, and every restart after a dead host was removed would raise the warning again.
 - *Telling a restored disk from a restart by the file's inode or times.* A snapshot keeps those, and so does a disk that was taken out and put back.
 - *Believing a handover only after a short stop.* A run that confirms a tip can be shorter than a reboot.
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md), a host that restarts confirms nothing until both other seats have answered, and the third knows of the replacement. T19 is kept in a weaker form: the source is told that the tip is on two disks, and not confirmed. `anOldDiskConfirmsNothingWithAHostThatWasReplacedUnawares` shows it.
+Two disks that are both from before there was a third host are a case of [hosts that know none of the present ones](host-cannot-know-its-successors.md).

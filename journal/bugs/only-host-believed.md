@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: LoneHostTest
+    Test: HostFaultsTest
 
 **How it showed.** Found by a tester of the operator's tools, on real processes. A host is restored from a time when it was the only one, and the newer host is down for longer than [its wait](lone-host.md). Sources saw no replies, and sealed tips to a removed journalist.
 The author of this cure found a sibling by reading: a stale host of two became up to date as soon as anyone showed it the other's removal, however old.

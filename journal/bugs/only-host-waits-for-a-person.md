@@ -1,8 +1,8 @@
 # A newsroom with one host stays closed after a restart, until someone runs `publish`
 
     Findings: new
-    Status: no fix is possible
-    Test: LoneHostTest
+    Status: fixed
+    Test: AdministrationTest, MigrationTest
 
 After its only host has restarted, nobody can read, and sources are asked whether to send unchecked, until `newsroom publish` is run. That breaks [T17](../../verify/promises/promises-newsroom.md): when faults end, commands succeed.
 Nothing is lost, and nobody is told anything untrue. Run two hosts or more.
@@ -30,3 +30,7 @@ One of the two promises must give way, and a right answer ranks above time.
 | Reading with a warning | The warning would never go, which T17 also forbids. A tip cannot be unsealed by a warning |
 | No roster with one host | When one of two hosts is gone for good, the newsroom would be closed until a person had found another machine. Two hosts on one machine would vouch for each other after a snapshot |
 | `publish` on a timer | It needs no key, so it can run on another machine that always has the newest file `roster`. That is a second party, which a second host does better. On the host's own disk it would be restored too, and vouch for R in B |
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. The proof stands, so on [the store](../decisions/newsroom-on-the-store.md) a newsroom cannot have one host. `init` refuses it, and `migrate` makes a key for a second: `aNewsroomHasTwoOrThreeHosts`, `anOnlyHostIsGivenASecond`. When one of two is gone for good, the newsroom is closed until another machine runs, which is the cost that the table names.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: LoneHostTest
+    Test: MigrationTest
 
 **How it showed.** Found by the second reader of [the cure for an only host](only-host-believed.md), on real processes. A newsroom is made with `--hosts 1`, and is given a second host. The first loses its disk while the second is down.
 A source was told "None of the newsroom's journalists is ready to receive messages. Try again in a few days". One with a confirmed reply was told that none was found, though there might be more.

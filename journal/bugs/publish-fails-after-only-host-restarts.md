@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: LoneHostTest
+    Test: AdministrationTest
 
 **How it showed.** Found by the second reader of [the cure for an only host](only-host-believed.md), on real processes. The operator restarts the host and runs `publish`, as the guide says. It failed after a minute with "Start the other hosts", and the newsroom stayed closed.
 For its first 100 s the host's `status` did not ask for `publish`, and `init --hosts 1` did not say what a restart would need.

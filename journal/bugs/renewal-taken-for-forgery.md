@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: ForksTest
+    Test: MigrationTest
 
 **How it showed.** Found by a tester of [the cure for a shortened retention](old-spare-shortens-retention.md), on real processes. The newsroom upgrades and renews. A source who still has the earlier program
 is told that the server gave something that the newsroom has not signed.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: PublicationTest, ForksTest
+    Test: SpareFolderTest, RosterTest
 
 **How it showed.** It was left by [the cure for `publish`](publish.md). The folder and host 1's disk are copied, and both hosts confirm Ben's removal.
 Host 2 stops, and host 1 returns on the old disk. The spare is renewed, removes Cy, and is published. Once host 2 was back, the roster had Ada and Ben.

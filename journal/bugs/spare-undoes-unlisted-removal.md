@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: ForksTest
+    Test: MigrationTest
 
 **How it showed.** Found by a tester of upgrades, on real processes, against T33 and T36. Under a program that signs rosters of version 2, the folder is copied and Ben is removed. All is upgraded, and the spare is forced
 on a host with an empty disk. The other host returned with the removal, but Ben read the next tip, and no host warned.

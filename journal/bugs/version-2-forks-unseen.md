@@ -1,8 +1,8 @@
 # A spare folder's roster that an earlier program signed can undo a removal of version 2
 
     Findings: new
-    Status: open
-    Test: ForksTest
+    Status: fixed
+    Test: MigrationTest
 
 A roster of version 2 lists no changes. If one has removed a host or a journalist, a spare folder's roster can still undo that unnoticed, if it has as high a number, an earlier program signed it, and it reaches the hosts. So can one of a spare whose early rosters an earlier `adopt` has forgotten.
 After upgrading, sign and publish a roster, and copy the spare anew.
@@ -56,3 +56,8 @@ Neither of these is shown to be impossible.
 
 **Attacked.** On real processes, `publish` refused a roster of version 2 while a host was down, and succeeded after `renew`. Its steps, and a full list of changes, were only read. Nothing new was found.
 In 700 random histories a removed host counted after a merge only where neither folder had signed since the upgrade, which is case 1.
+
+## On the store
+
+All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md), no roster of an earlier version is believed. That is the second reader's wider rule: the root key must sign once. `publish` accepts only a migration of the very roster that the hosts have, whose list a person has seen, and a spare that is migrated later brings nobody back:
+`aRemovalOutlastsACopyThatOutnumberedItUnderVersion2`, `norThroughAHigherRosterThatAnEarlierProgramSigned`. If the wrong roster had won before the upgrade, `migrate` still dismisses whoever its own folder had removed.

@@ -1,5 +1,11 @@
 package org.hollowmere.newsroom;
 
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +107,54 @@ class HostFaultsTest {
             };
             newsroom.loseDisk(2);
             assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).isInstanceOf(Problem.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itIsNotBelievedBeforeAHostThatItHasForgottenCanCall(boolean emptyDisk, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            newsroom.stop(1);
+            Disks.copy(newsroom.disk(1), root.resolve("old"));
+            newsroom.start(1);
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            for (int host = 1; host <= 3; host++) newsroom.stop(host);
+            Disks.wipe(newsroom.disk(1));
+            if (!emptyDisk) Disks.copy(root.resolve("old"), newsroom.disk(1));
+            newsroom.start(1);
+            assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).isInstanceOf(Problem.class);
+
+            for (int host = 2; host <= 3; host++) newsroom.start(host);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void anOldDiskConfirmsNothingWithAHostThatWasReplacedUnawares(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.stop(2);
+            Disks.copy(newsroom.disk(2), root.resolve("old"));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            visit.allowProvisional(true);
+            newsroom.cutOff(1);
+            int successor = newsroom.replace(1, Administration.Leaving.RETIRED);
+            newsroom.awaitState(successor, Standing.State.SERVING);
+            for (int host : List.of(2, 3, successor)) newsroom.stop(host);
+            Disks.copy(root.resolve("old"), newsroom.disk(2));
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.start(2);
+
+            assertThat(FakeNewsroom.isConfirmed(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))).isFalse();
+            assertThat(newsroom.state(1)).isEqualTo(Standing.State.SERVING);
+            assertThat(newsroom.state(2)).isEqualTo(Standing.State.CATCHING_UP);
         }
     }
 

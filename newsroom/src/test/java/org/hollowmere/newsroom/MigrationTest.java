@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.store.protocol.Standing;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +113,24 @@ class MigrationTest {
             for (int host = 1; host <= 2; host++) newsroom.start(host);
             assertThat(newsroom.publish().holders()).hasSize(2);
             assertThatAdaHasEverything(newsroom, 1000);
+        }
+    }
+
+    @Test
+    void norIfItsDiskIsEmptyAndItsKeyIsFromWhenItWasAlone() throws Exception {
+        copy(1);
+        try (FakeNewsroom newsroom = migrate()) {
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.publish();
+            newsroom.stop(2);
+            newsroom.loseDisk(1);
+            assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).isInstanceOf(Problem.class);
+            assertThat(newsroom.host(1).warnings().toString()).doesNotContain("Switch it off");
+
+            newsroom.start(2);
+            newsroom.awaitState(1, Standing.State.SERVING);
+            newsroom.sync(newsroom.unlock(root.resolve("Ada")));
+            assertThat(newsroom.replies(source(newsroom))).containsExactly("Ada: reply");
         }
     }
 

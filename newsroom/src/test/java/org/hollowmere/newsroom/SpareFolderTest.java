@@ -199,6 +199,27 @@ class SpareFolderTest {
     }
 
     @Test
+    void orHadSignedThatEarlierAndPublishedItOnlyAfterwards(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Administration spare = spare(newsroom, root);
+            int late = newsroom.admin.replaceHost("3", Leaving.RETIRED);
+            Files.copy(spare.folder().hostKey(spare.replaceHost("1", Leaving.RETIRED)), newsroom.admin.folder().hostKey(9));
+            newsroom.start(9);
+            newsroom.awaitCaughtUp();
+            for (int host = 1; host <= 2; host++) newsroom.stop(host);
+            newsroom.confirm(newsroom.newSource(), "tip");
+            newsroom.stop(3);
+            newsroom.loseDisk(9);
+            for (int host : List.of(2, late)) newsroom.start(host);
+            assertThatThrownBy(newsroom::publish).hasMessageContaining("--accept-loss");
+
+            newsroom.acceptLoss();
+            assertThat(newsroom.sync(ada)).anyMatch(FakeNewsroom::warnsOfLoss);
+        }
+    }
+
+    @Test
     void aForcedSpareHidesNoReplyThatIsKeptForLonger(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

@@ -29,6 +29,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     /** Counting the unfetched mail takes at most one part in so many of the time. */
     private static final int REST_FACTOR = 10;
 
+    /** Junk from before any present desk was made is never marked as fetched, and must not be reported for ever. */
+    private static final int NOTICE_DAYS_PAST_DATE = 56;
+
     private final StoreHost store;
     private final NewsroomPolicy policy;
     private final OldHostFolder old;
@@ -137,7 +140,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                         .orElse(0),
                 warnings().size(),
                 unfetched.values().stream()
-                        .mapToInt(expires -> expires - today.network())
+                        .mapToInt(expires -> expires - today.network()).filter(days -> days > -NOTICE_DAYS_PAST_DATE)
                         .min());
     }
 }
