@@ -49,6 +49,8 @@ Hosts cannot see which files are a letter's, nor whether a letter is a tip. Opti
 
 So a desk stores a signed mark for each letter, as a record. A letter without one outlives its date, and so do the files and tombstones of the days around it, while that account is under 75% full. Marks of a dismissed journalist stop counting, so a tip that only they had fetched is waiting again.
 
+A mark's id was at first the hash of the journalist's key and the letter's id. A source knows both, and could have asked for it to see when each desk is online. It is the hash of the signature.
+
 **What it costs.** A disk that is restored after a deleted letter's tombstone has expired brings that letter back as unfetched. A desk that had it passes over it, but one that has been away since before the letter will fetch it. A flood that fills a host to 75% ends the grace, though never before a tip's date.
 
 ## The migration

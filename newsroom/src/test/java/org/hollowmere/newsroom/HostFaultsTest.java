@@ -1,11 +1,5 @@
 package org.hollowmere.newsroom;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.hollowmere.newsroom.source.SourceSession;
-import org.hollowmere.newsroom.rpc.Upload;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +19,8 @@ import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.Polling;
@@ -36,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts that stop, or come back with an old, empty or damaged disk. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -152,7 +151,8 @@ class HostFaultsTest {
             newsroom.network.tap = (_, _, _) -> {};
             newsroom.start(2);
 
-            assertThat(FakeNewsroom.isConfirmed(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))).isFalse();
+            assertThat(FakeNewsroom.isConfirmed(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE)))
+                    .isFalse();
             assertThat(newsroom.state(1)).isEqualTo(Standing.State.SERVING);
             assertThat(newsroom.state(2)).isEqualTo(Standing.State.CATCHING_UP);
         }

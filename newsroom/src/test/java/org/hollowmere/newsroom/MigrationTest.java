@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.protocol.Standing;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,6 +46,7 @@ import org.hollowmere.store.Polling;
 import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.wire.Encoding;
@@ -103,6 +102,18 @@ class MigrationTest {
             newsroom.start(newsroom.admin.addHost());
             newsroom.awaitCaughtUp();
             assertThat(newsroom.itemsAt(3)).hasSameSizeAs(newsroom.itemsAt(2));
+        }
+    }
+
+    @Test
+    void aRetentionThatIsShortenedOnTheWayHidesNoStoredMail() throws Exception {
+        copy(2);
+        try (FakeNewsroom newsroom = migrate()) {
+            newsroom.admin.renew(35, 3);
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.publish();
+            newsroom.network.daysAhead += 20;
+            assertThat(newsroom.replies(source(newsroom))).containsExactly("Ada: reply");
         }
     }
 

@@ -204,7 +204,9 @@ class SpareFolderTest {
             JournalistStore ada = newsroom.hire("Ada");
             Administration spare = spare(newsroom, root);
             int late = newsroom.admin.replaceHost("3", Leaving.RETIRED);
-            Files.copy(spare.folder().hostKey(spare.replaceHost("1", Leaving.RETIRED)), newsroom.admin.folder().hostKey(9));
+            Files.copy(
+                    spare.folder().hostKey(spare.replaceHost("1", Leaving.RETIRED)),
+                    newsroom.admin.folder().hostKey(9));
             newsroom.start(9);
             newsroom.awaitCaughtUp();
             for (int host = 1; host <= 2; host++) newsroom.stop(host);

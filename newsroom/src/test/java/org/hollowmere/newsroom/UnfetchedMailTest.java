@@ -35,7 +35,7 @@ class UnfetchedMailTest {
 
             newsroom.network.daysAhead = 200;
             for (int host = 1; host <= 3; host++) awaitItems(newsroom, host, 2);
- awaitWaiting(newsroom, OptionalInt.empty());
+            awaitWaiting(newsroom, OptionalInt.empty());
             for (int host = 1; host <= 3; host++) {
                 newsroom.loseDisk(host);
                 newsroom.awaitCaughtUp();

@@ -3,14 +3,12 @@ package org.hollowmere.newsroom.host;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Credential;
-import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
@@ -40,10 +38,6 @@ final class HeldRoster {
         if (entries.addAll(more)) roster = Roster.of(newsroom, entries);
     }
 
-    List<Journalist> journalists() {
-        return roster.map(it -> it.terms().journalists()).orElse(List.of());
-    }
-
     boolean isDismissed(JournalistId key) {
         return roster.filter(it -> it.isDismissed(key)).isPresent();
     }
@@ -71,7 +65,7 @@ final class HeldRoster {
         }
     }
 
-    private boolean isPresent(JournalistId key) {
+    boolean isPresent(JournalistId key) {
         return roster.flatMap(it -> it.journalist(key)).isPresent();
     }
 }

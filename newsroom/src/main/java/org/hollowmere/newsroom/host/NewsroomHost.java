@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.upgrade.OldDirectory;
@@ -16,9 +17,11 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
 import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +35,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     /** Junk from before any present desk was made is never marked as fetched, and must not be reported for ever. */
     private static final int NOTICE_DAYS_PAST_DATE = 56;
 
+    /** What is kept past its date depends on these. The store itself asks again only after an hour. */
+    private record Grounds(int day, Standing.State state, Map<Integer, Integer> unfetched, int percentFull) {}
+
     private final StoreHost store;
     private final NewsroomPolicy policy;
     private final OldHostFolder old;
@@ -39,10 +45,16 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private final OperatorWarnings warnings = new OperatorWarnings();
     private volatile Optional<NewsroomStatus> status = Optional.empty();
     private volatile boolean closed;
+    private final AtomicBoolean hasChanged = new AtomicBoolean(true);
+
+    // These belong to the task that watches.
+    private Map<Integer, Integer> unfetched = Map.of();
+    private @Nullable Grounds swept;
+    private boolean sweepFailed;
 
     /** Quick at any size. It fails if the folder is another newsroom's or another version's. */
     public NewsroomHost(Path folder, SeatKey key, long quota) throws IOException {
-        policy = new NewsroomPolicy(key, quota, due::raise);
+        policy = new NewsroomPolicy(key, quota, this::onChange);
         old = new OldHostFolder(folder, NewsroomId.of(key.view().group()));
         store = new StoreHost(folder, key, policy, quota, old::importMail);
     }
@@ -97,41 +109,46 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         return standing.state() == Standing.State.SERVING && standing.hasAllChunks();
     }
 
+    private void onChange() {
+        hasChanged.set(true);
+        due.raise();
+    }
+
     private void watch(RpcTransport network) {
         Timeouts timeouts = network.timeouts();
-        Object swept = "";
-        boolean sweepFailed = false;
         try {
             while (!closed) {
                 long began = Platform.current().nanoTime();
                 try {
-                    Today today = network.today();
-                    var health = store.status();
-                    warnings.update(store, health, policy, today, sweepFailed);
-                    Map<Integer, Integer> unfetched = policy.unfetched().count(store);
-                    // What is kept past its date depends on just these, and the store asks only once an hour.
-                    Object grounds = List.of(today.earliest(), health.state(), unfetched, health.percentFull());
-                    status = Optional.of(describe(health.percentFull(), unfetched, today));
-                    sweepFailed = true;
-                    if (!grounds.equals(swept)) store.expire();
-                    sweepFailed = false;
-                    swept = grounds;
+                    look(network.today());
                 } catch (IOException e) {
+                    hasChanged.set(true);
                     LOG.debug("Cannot check the newsroom host: {}", e.getMessage());
                 }
                 Platform.current()
                         .sleep(timeouts.retry().plus(Futures.since(began).multipliedBy(REST_FACTOR)));
-                due.await(
-                        warnings().isEmpty()
-                                ? timeouts.response()
-                                : timeouts.retry().multipliedBy(2));
+                due.await(timeouts.straggler().dividedBy(2));
             }
         } catch (InterruptedException _) {
             // The process is ending.
         }
     }
 
-    private NewsroomStatus describe(int percentFull, Map<Integer, Integer> unfetched, Today today) {
+    private void look(Today today) throws IOException {
+        HostStatus health = store.status();
+        warnings.update(store, health, policy, today, sweepFailed);
+        if (hasChanged.getAndSet(false)) unfetched = policy.unfetched().count(store);
+        status = Optional.of(describe(health.percentFull(), today));
+        var grounds = new Grounds(today.earliest(), health.state(), unfetched, health.percentFull());
+        if (grounds.equals(swept)) return;
+        sweepFailed = true;
+        store.expire();
+        sweepFailed = false;
+        swept = grounds;
+        hasChanged.set(true);
+    }
+
+    private NewsroomStatus describe(int percentFull, Today today) {
         return new NewsroomStatus(
                 isCaughtUp(),
                 percentFull,
@@ -140,7 +157,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                         .orElse(0),
                 warnings().size(),
                 unfetched.values().stream()
-                        .mapToInt(expires -> expires - today.network()).filter(days -> days > -NOTICE_DAYS_PAST_DATE)
+                        .mapToInt(expires -> expires - today.network())
+                        .filter(days -> days > -NOTICE_DAYS_PAST_DATE)
                         .min());
     }
 }

@@ -48,14 +48,14 @@ public final class NewsroomPolicy implements Policy {
     private final UnfetchedMail unfetched;
     private final Prices prices;
 
-    /** @param onChange is told when the operator may have something new to hear */
+    /** The listener is told whenever the disk holds something new. */
     public NewsroomPolicy(SeatKey key, long quota, Runnable onChange) {
         this.quota = quota;
         this.onChange = onChange;
         records = new Records(NewsroomId.of(key.view().group()));
         roster = new HeldRoster(records.newsroom());
         unfetched = new UnfetchedMail(records, roster);
-        prices = new Prices(quota, onChange);
+        prices = new Prices(quota);
     }
 
     @Override

@@ -45,7 +45,7 @@ final class OperatorWarnings {
         var now = new ArrayList<String>();
         status.warnings().forEach(warning -> now.add(describe(warning)));
         if (sweepFailed) now.add("The newsroom host cannot erase mail that has expired. Check its disk.");
-        if (policy.prices().takeRefusedForSpace())
+        if (policy.prices().hasRefusedForSpace())
             now.add("The newsroom host has refused mail for lack of space." + MAKE_ROOM);
         policy.roster().filter(_ -> status.state() != Standing.State.OUSTED).ifPresent(roster -> {
             if (roster.terms().expires() - today.network() <= Roster.WARNING_DAYS) {

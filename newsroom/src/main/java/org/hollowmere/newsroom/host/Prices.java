@@ -3,12 +3,13 @@ package org.hollowmere.newsroom.host;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.store.disk.Holdings;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Tag;
@@ -19,12 +20,10 @@ final class Prices {
 
     private final long quota;
     private final RateMeter arrivals = new RateMeter(ARRIVALS_SPAN.toMillis());
-    private final AtomicBoolean refusedForSpace = new AtomicBoolean();
-    private final Runnable onRefusedForSpace;
+    private volatile OptionalLong refusedForSpaceAt = OptionalLong.empty();
 
-    Prices(long quota, Runnable onRefusedForSpace) {
+    Prices(long quota) {
         this.quota = quota;
-        this.onRefusedForSpace = onRefusedForSpace;
     }
 
     /**
@@ -34,7 +33,7 @@ final class Prices {
     Optional<Refusal> charge(Holdings holdings, Tag account, long bytes, int paid) throws IOException {
         Usage.Space space = Usage.of(quota, holdings).of(account);
         if (bytes > 0 && !space.fits(bytes)) {
-            if (paid > 0 && !refusedForSpace.getAndSet(true)) onRefusedForSpace.run();
+            if (paid > 0) refusedForSpaceAt = OptionalLong.of(Platform.current().nanoTime());
             return Optional.of(Refusal.of(Refusal.Reason.QUOTA));
         }
         long now = TimeUnit.NANOSECONDS.toMillis(Platform.current().nanoTime());
@@ -45,8 +44,8 @@ final class Prices {
         return Optional.empty();
     }
 
-    /** Whether anything was refused for lack of space since this was last asked. Any thread may ask. */
-    boolean takeRefusedForSpace() {
-        return refusedForSpace.getAndSet(false);
+    /** Whether anything was refused for lack of space in the last minute. Any thread may ask. */
+    boolean hasRefusedForSpace() {
+        return refusedForSpaceAt.stream().anyMatch(at -> !Futures.hasPassed(Duration.ofMinutes(1), at));
     }
 }

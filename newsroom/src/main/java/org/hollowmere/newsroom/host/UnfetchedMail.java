@@ -6,16 +6,17 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
 
 /** The letters on a host that no present journalist's desk has fetched. It remembers only their days. */
 final class UnfetchedMail {
@@ -39,9 +40,10 @@ final class UnfetchedMail {
     }
 
     boolean isFetched(RecordId letter, Holdings holdings) throws IOException {
-        for (Journalist each : roster.journalists()) {
-            if (!holdings.holding(Records.idOfMark(each.id(), Records.itemOf(letter)))
-                    .isAbsent()) return true;
+        Selection marks = Records.select(List.of(new Tag(letter.reveal())), Kind.FETCHED);
+        for (Listed line : holdings.list(marks, 0, Entry.MAX_BATCH)) {
+            if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.Fetched fetched
+                    && roster.isPresent(fetched.mark().journalist())) return true;
         }
         return false;
     }

@@ -9,7 +9,6 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.FetchMark;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.NewsroomId;
@@ -41,10 +40,6 @@ public record Records(NewsroomId newsroom) implements Format {
 
     public static RecordId idOf(ItemId item) {
         return new RecordId(item.reveal());
-    }
-
-    public static RecordId idOfMark(JournalistId journalist, ItemId letter) {
-        return new RecordId(Suite.hash("fetch mark", journalist.reveal(), letter.reveal()));
     }
 
     public static ItemId itemOf(RecordId record) {
@@ -165,9 +160,9 @@ public record Records(NewsroomId newsroom) implements Format {
                         bytes);
             }
             case NewsroomRecord.Fetched(var _, FetchMark mark) -> {
-                RecordId id = idOfMark(mark.journalist(), mark.letter());
-                yield Entry.of(
-                        id, mark.expires(), kind, new Tag(mark.letter().reveal()), mark.expires(), DIRECTORY, bytes);
+                // Anyone may ask for an id. A source must not be able to work it out, and see when each desk fetches.
+                var id = new RecordId(Suite.hash("fetch mark", mark.signature()));
+                yield Entry.of(id, 0, kind, new Tag(mark.letter().reveal()), mark.expires(), DIRECTORY, bytes);
             }
         };
     }

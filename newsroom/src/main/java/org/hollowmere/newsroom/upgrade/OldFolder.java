@@ -107,16 +107,16 @@ public final class OldFolder {
                 statements.add(new Hiring(base.origin(), each));
         }
         former.values().forEach(each -> statements.add(new Dismissal(each)));
-        // These keep the mail of earlier retentions in sight. The roster's own is renewed above them.
+        // These keep in sight the mail that is stored, whatever retention is signed next.
         for (OldRoster each : base.withForks()) {
             OldRoster.Terms terms = each.terms();
             if (terms.formerUntil() > today)
                 statements.add(renewal(0, today, terms.formerUntil() - terms.formerDays(), terms.formerDays()));
-            int number = each.equals(base)
-                    ? Math.max(terms.number(), history.getFirst().terms().number())
-                    : 0;
-            statements.add(renewal(number, today, terms.expires(), terms.retentionDays()));
+            statements.add(renewal(0, today, terms.expires(), terms.retentionDays()));
         }
+        int number = Math.max(base.terms().number(), history.getFirst().terms().number());
+        statements.add(
+                renewal(number, today, base.terms().expires(), base.terms().retentionDays()));
         return statements;
     }
 
