@@ -73,3 +73,13 @@ They were ported before they were first run, and five failed for a reason in the
 | `aFileThatWasLostWithItsRowIsCopiedAgain` | A count of chunks outlived its record, so the host signed for a file that it did not have |
 | `aFileThatCannotBeLookedAtIsNotTakenForLost` | One unreadable file kept the whole disk closed |
 | `theOnlyHostMendsADamagedRowFromTheItemItself` | A flipped bit in a proof of work erased the only copy of a letter |
+
+## On real processes
+
+One run, on loopback, with ten routers on three busy cores. `179b17f6` made a newsroom of two hosts and two desks, with a tip of 700 kB and a reply, and its hosts were killed. This version then started on the same folders and keys.
+`migrate` took 1 s and `publish` 20 s. The old phrase read the reply, and a desk that had never fetched got both tips and the file. A third host served 7 s after its start, and so did a replacement. The host that it replaced said that it could be switched off 20 s later.
+
+## Size
+
+Lines of Java in `newsroom/src/main`, at `179b17f6` and just after the move: `host` 3,106 and about 900; `admin` 1,618 and 1,125; `protocol` 461 and 335; `upgrade` none and 790. The module went from 21,632 to about 17,900.
+But `store` has about 7,200, of which some 1,500 came from the newsroom. So the two together are larger than the newsroom was, where the design had expected 1,500 new lines.

@@ -60,7 +60,7 @@ final class OperatorWarnings {
     private static String describe(HostStatus.Warning warning) {
         String advice = switch (warning) {
             case CLOSED ->
-                " `hollowmere newsroom publish` founds a new newsroom. If this host ran on another machine before, stop it and copy the folder"
+                " `hollowmere newsroom publish` founds a new or migrated newsroom. If this host ran on another machine before, stop it and copy the folder"
                         + " `newsroom` from there, which may have the only copy of some mail. The last resort is `publish --accept-loss`.";
             case CATCHING_UP, SILENT_PEER -> " `hollowmere newsroom replace-host` replaces one that is gone for good.";
             case VACANT_SEAT -> " If `hollowmere newsroom show` lists none, `add-host` makes its key.";
