@@ -82,4 +82,4 @@ One run, on loopback, with ten routers on three busy cores. `179b17f6` made a ne
 ## Size
 
 Lines of Java in `newsroom/src/main`, at `179b17f6` and just after the move: `host` 3,106 and about 900; `admin` 1,618 and 1,125; `protocol` 461 and 335; `upgrade` none and 790. The module went from 21,632 to about 17,900.
-But `store` has about 7,200, of which some 1,500 came from the newsroom. So the two together are larger than the newsroom was, where the design had expected 1,500 new lines.
+But `store` has about 7,200, of which some 1,700 came from the newsroom. So the two together are larger than the newsroom was, where the design had expected 1,500 new lines.
