@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,8 @@ import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.Polling;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts that stop, or come back with an old, empty or damaged disk. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -101,6 +106,55 @@ class HostFaultsTest {
             };
             newsroom.loseDisk(2);
             assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).isInstanceOf(Problem.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itIsNotBelievedBeforeAHostThatItHasForgottenCanCall(boolean emptyDisk, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            newsroom.stop(1);
+            Disks.copy(newsroom.disk(1), root.resolve("old"));
+            newsroom.start(1);
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            for (int host = 1; host <= 3; host++) newsroom.stop(host);
+            Disks.wipe(newsroom.disk(1));
+            if (!emptyDisk) Disks.copy(root.resolve("old"), newsroom.disk(1));
+            newsroom.start(1);
+            assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).isInstanceOf(Problem.class);
+
+            for (int host = 2; host <= 3; host++) newsroom.start(host);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void anOldDiskConfirmsNothingWithAHostThatWasReplacedUnawares(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.stop(2);
+            Disks.copy(newsroom.disk(2), root.resolve("old"));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            visit.allowProvisional(true);
+            newsroom.cutOff(1);
+            int successor = newsroom.replace(1, Administration.Leaving.RETIRED);
+            newsroom.awaitState(successor, Standing.State.SERVING);
+            for (int host : List.of(2, 3, successor)) newsroom.stop(host);
+            Disks.copy(root.resolve("old"), newsroom.disk(2));
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.start(2);
+
+            assertThat(FakeNewsroom.isConfirmed(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE)))
+                    .isFalse();
+            assertThat(newsroom.state(1)).isEqualTo(Standing.State.SERVING);
+            assertThat(newsroom.state(2)).isEqualTo(Standing.State.CATCHING_UP);
         }
     }
 

@@ -46,6 +46,7 @@ import org.hollowmere.store.Polling;
 import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.wire.Encoding;
@@ -105,12 +106,42 @@ class MigrationTest {
     }
 
     @Test
+    void aRetentionThatIsShortenedOnTheWayHidesNoStoredMail() throws Exception {
+        copy(2);
+        try (FakeNewsroom newsroom = migrate()) {
+            newsroom.admin.renew(35, 3);
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.publish();
+            newsroom.network.daysAhead += 20;
+            assertThat(newsroom.replies(source(newsroom))).containsExactly("Ada: reply");
+        }
+    }
+
+    @Test
     void anOnlyHostIsGivenASecond() throws Exception {
         copy(1);
         try (FakeNewsroom newsroom = migrate()) {
             for (int host = 1; host <= 2; host++) newsroom.start(host);
             assertThat(newsroom.publish().holders()).hasSize(2);
             assertThatAdaHasEverything(newsroom, 1000);
+        }
+    }
+
+    @Test
+    void norIfItsDiskIsEmptyAndItsKeyIsFromWhenItWasAlone() throws Exception {
+        copy(1);
+        try (FakeNewsroom newsroom = migrate()) {
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.publish();
+            newsroom.stop(2);
+            newsroom.loseDisk(1);
+            assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).isInstanceOf(Problem.class);
+            assertThat(newsroom.host(1).warnings().toString()).doesNotContain("Switch it off");
+
+            newsroom.start(2);
+            newsroom.awaitState(1, Standing.State.SERVING);
+            newsroom.sync(newsroom.unlock(root.resolve("Ada")));
+            assertThat(newsroom.replies(source(newsroom))).containsExactly("Ada: reply");
         }
     }
 
