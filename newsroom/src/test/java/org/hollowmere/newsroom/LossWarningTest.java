@@ -178,7 +178,9 @@ class LossWarningTest {
             newsroom.stop(2);
             newsroom.network.daysAhead = days;
             newsroom.start(added);
-Polling.await("host 1 to hear of it", () -> newsroom.host(1).store().standing().view().runs().size() == 3);
+            Polling.await(
+                    "host 1 to hear of it",
+                    () -> newsroom.host(1).store().standing().view().runs().size() == 3);
 
             assertThatThrownBy(() -> newsroom.send(newsroom.newSource(), "tip"))
                     .hasMessageStartingWith(Text.of("problem_catching_up"));

@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.store.record.Refusal;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,7 +20,6 @@ import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.Search;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.store.protocol.Response;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.RandomDelay;
@@ -31,6 +28,8 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

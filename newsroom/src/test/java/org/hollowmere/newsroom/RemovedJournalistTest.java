@@ -11,7 +11,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
@@ -225,9 +224,9 @@ class RemovedJournalistTest {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
             var _ = abandonAHiringAtTheFirstHost(newsroom);
-            
+
             newsroom.network.tap = (_, _, request) -> {
-                if ( Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.ROSTER_ENTRY))
+                if (Wire.writes(newsroom.parse(request), NewsroomRecord.Kind.ROSTER_ENTRY))
                     throw new IOException("cut");
             };
 
@@ -278,7 +277,9 @@ class RemovedJournalistTest {
             for (int host = 1; host <= 2; host++) {
                 newsroom.tamper(host, (request, honest) -> {
                     if (Wire.listsBoxes(request)) listed.set(true);
-                    return Wire.readsDirectory(request) && !listed.get() ? Wire.asAsked(newsroom, request, withoutBen) : honest;
+                    return Wire.readsDirectory(request) && !listed.get()
+                            ? Wire.asAsked(newsroom, request, withoutBen)
+                            : honest;
                 });
             }
             HostGroup hosts = newsroom.dial();

@@ -112,7 +112,7 @@ class TruthfulnessTest {
             assertThat(newsroom.network.withRealRetry(() -> visit.recount(sent).isConfirmed()))
                     .isTrue();
             // Two hosts were away at once, and either disk may have been an old one.
-assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_may_have_lost"));
+            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_may_have_lost"));
         }
     }
 

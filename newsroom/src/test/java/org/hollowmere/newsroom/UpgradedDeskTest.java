@@ -56,7 +56,9 @@ class UpgradedDeskTest {
         for (int host = 1; host <= 2; host++) newsroom.start(host);
         newsroom.publish();
         newsroom.awaitCaughtUp();
-assertThat(newsroom.dial().viewDirectory(0).quorum().lastBreak()).as("a migration is no break").isEmpty();
+        assertThat(newsroom.dial().viewDirectory(0).quorum().lastBreak())
+                .as("a migration is no break")
+                .isEmpty();
     }
 
     @AfterEach

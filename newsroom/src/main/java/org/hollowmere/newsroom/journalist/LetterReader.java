@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import org.hollowmere.newsroom.rpc.MailFetch;
-
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +22,7 @@ import org.hollowmere.newsroom.journalist.SeenItems.Seen;
 import org.hollowmere.newsroom.journalist.SeenItems.State;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.MailFetch;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;

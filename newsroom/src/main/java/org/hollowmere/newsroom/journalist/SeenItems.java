@@ -127,10 +127,10 @@ final class SeenItems {
     /** Call this only if the desk has every letter that expired before {@code day}. One that has yet to be released is kept. */
     void forgetExpired(int day, int dayForUnopened) throws IOException {
         Predicate<Seen> isDue = seen -> switch (seen.state) {
-case OPENED -> false;
-case RELEASED, DELETED -> seen.expires < day;
-case UNOPENED, NOT_RECORDED -> seen.expires < dayForUnopened;
-};
+            case OPENED -> false;
+            case RELEASED, DELETED -> seen.expires < day;
+            case UNOPENED, NOT_RECORDED -> seen.expires < dayForUnopened;
+        };
         int latest = items.values().stream()
                 .filter(isDue)
                 .mapToInt(Seen::expires)

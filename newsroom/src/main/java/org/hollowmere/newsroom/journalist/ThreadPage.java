@@ -216,8 +216,8 @@ final class ThreadPage implements AutoCloseable {
         long total = link.key().length();
         String erasedOn = Text.day(link.key().expires());
         if (lost) {
-boolean expired = link.key().expires() <= Days.of(System.currentTimeMillis());
-values.put("not_fetched", expired ? Text.of("desk_files_expired", erasedOn) : Text.of("desk_files_lost"));
+            boolean expired = link.key().expires() <= Days.of(System.currentTimeMillis());
+            values.put("not_fetched", expired ? Text.of("desk_files_expired", erasedOn) : Text.of("desk_files_lost"));
         } else if (session.isFetching()) {
             values.put("fetching", Text.of("desk_files_fetching", Text.size(bytes), Text.size(total)));
             values.put("percent", 100 * bytes / Math.max(1, total));

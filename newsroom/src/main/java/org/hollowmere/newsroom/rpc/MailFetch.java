@@ -1,26 +1,26 @@
 package org.hollowmere.newsroom.rpc;
 
-import org.hollowmere.store.client.Assurance;
-import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.client.Cursor;
-import org.hollowmere.store.record.Selection;
-import org.hollowmere.store.record.Listed;
-import java.util.function.Predicate;
-import org.hollowmere.store.platform.Platform;
-import java.io.InterruptedIOException;
-import org.hollowmere.store.client.Patience;
-import org.hollowmere.store.client.Page;
-import org.hollowmere.newsroom.protocol.Records;
-import org.jspecify.annotations.Nullable;
-import org.hollowmere.store.client.Found;
-import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.store.platform.Futures;
-import java.util.Set;
-import org.hollowmere.newsroom.format.Tombstone;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Page;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Selection;
+import org.jspecify.annotations.Nullable;
 
 /** One reading of the hosts' logs, which passes on their items and tombstones. */
 public final class MailFetch {
@@ -51,7 +51,8 @@ public final class MailFetch {
      *
      * @throws IOException if the reader does
      */
-    public static Page run(HostGroup hosts, Selection selection, byte[] credential, Cursor after, Reader reader) throws Problem, IOException {
+    public static Page run(HostGroup hosts, Selection selection, byte[] credential, Cursor after, Reader reader)
+            throws Problem, IOException {
         var fetch = new MailFetch(hosts, reader);
         try {
             Page end = fetch.readFrom(after, selection, credential);
@@ -75,7 +76,8 @@ public final class MailFetch {
     private void take(Page page) throws Problem, IOException {
         hosts.requireConclusive(page.answered());
         Set<ItemId> deleted = hosts.deletedAmong(page.found().stream()
-                .filter(found -> !found.entry().isTombstone() && found.holders() < page.answered().standings().size())
+                .filter(found -> !found.entry().isTombstone()
+                        && found.holders() < page.answered().standings().size())
                 .map(found -> Records.itemOf(found.entry().id()))
                 .toList());
         for (Found found : page.found()) {
@@ -86,6 +88,7 @@ public final class MailFetch {
             }
         }
         last = page;
-        if (Futures.hasPassed(hosts.network().timeouts().response().multipliedBy(MAX_TIMEOUTS), startedAt)) throw Text.problem("stopped");
+        if (Futures.hasPassed(hosts.network().timeouts().response().multipliedBy(MAX_TIMEOUTS), startedAt))
+            throw Text.problem("stopped");
     }
 }

@@ -340,7 +340,8 @@ public final class Upload {
     /** A host that has yet to answer counts, since the first chunks are sent as soon as any host has. */
     private synchronized boolean hasAlternativeTo(Address receiver) {
         return hosts.client().hosts().stream()
-                .anyMatch(host -> !host.equals(receiver) && !(replicas.containsKey(host) && replicaOf(host).isSettled()));
+                .anyMatch(host -> !host.equals(receiver)
+                        && !(replicas.containsKey(host) && replicaOf(host).isSettled()));
     }
 
     private synchronized boolean isOver(ProgressListener listener) throws Problem {

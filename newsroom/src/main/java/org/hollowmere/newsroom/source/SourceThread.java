@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.source;
 
-import org.hollowmere.newsroom.rpc.MailFetch;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +32,7 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.MailFetch;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
