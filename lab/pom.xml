@@ -9,6 +9,10 @@
   <artifactId>hollowmere-lab</artifactId>
   <description>Scenarios, the simulator, the benchmark and the promise checker.</description>
 
+  <properties>
+    <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.hollowmere</groupId>

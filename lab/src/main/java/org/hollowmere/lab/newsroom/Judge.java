@@ -1,5 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.lab.faults.Log;
+
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;

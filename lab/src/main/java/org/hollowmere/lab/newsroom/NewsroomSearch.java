@@ -1,5 +1,8 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.lab.faults.Log;
+import org.hollowmere.lab.faults.Search;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -22,8 +25,7 @@ import picocli.CommandLine.Spec;
         description =
                 "Run hosts, desks and sources under random faults in virtual time, and check all that people are told.")
 public final class NewsroomSearch implements Callable<Integer> {
-
-    private record Result(List<Log.Finding> findings, Map<String, Long> counts) {}
+    private static final Search<Step> SEARCH = new Search<>(seed -> RandomStory.draw(seed).steps(), (seed, steps) -> StoryRun.run(RandomStory.draw(seed).with(steps)));
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -54,7 +56,8 @@ public final class NewsroomSearch implements Callable<Integer> {
     }
 
     private boolean tell(PrintWriter out) throws IOException, InterruptedException {
-        Story story = shrink ? shrunk(RandomStory.draw(firstSeed)) : RandomStory.draw(firstSeed);
+        Story drawn = RandomStory.draw(firstSeed);
+        Story story = shrink ? drawn.with(SEARCH.shrunk(firstSeed)) : drawn;
         Log log = StoryRun.run(story);
         out.println(story);
         log.lines().forEach(out::println);
@@ -62,52 +65,8 @@ public final class NewsroomSearch implements Callable<Integer> {
     }
 
     private boolean search(PrintWriter out) throws InterruptedException, ExecutionException {
-        var checks = new TreeMap<String, Long>();
-        var broken = new TreeMap<Rule, Integer>();
-        int failed = 0;
-        try (var pool = Executors.newFixedThreadPool(threads)) {
-            List<Future<Result>> results = LongStream.range(firstSeed, firstSeed + seeds)
-                    .mapToObj(seed -> pool.submit(() -> run(seed)))
-                    .toList();
-            for (int i = 0; i < seeds; i++) {
-                Result result = results.get(i).get();
-                result.counts.forEach((what, count) -> checks.merge(what, count, Long::sum));
-                if (result.findings.isEmpty()) continue;
-                Log.Finding first = result.findings.getFirst();
-                failed++;
-                broken.merge(first.rule(), 1, Integer::sum);
-                out.printf("Seed %d: %s: %s%n", firstSeed + i, first.rule(), first.story());
-            }
-        }
-        checks.forEach((what, count) -> out.printf("%,12d  %s%n", count, what));
-        out.printf("%,d seeds from %d: %d failed%s.%n", seeds, firstSeed, failed, failed == 0 ? "" : " " + broken);
+        int failed = SEARCH.run(firstSeed, seeds, threads, out);
         if (failed > 0) out.println("To see why: ./hollowmere lab newsroom --shrink --seed N");
         return failed == 0;
-    }
-
-    private static Result run(long seed) throws InterruptedException {
-        try {
-            Log log = StoryRun.run(RandomStory.draw(seed));
-            return new Result(log.findings(), log.counts());
-        } catch (IOException | RuntimeException e) {
-            return new Result(List.of(new Log.Finding(Rule.RUNS, "the lab itself failed: " + e)), Map.of());
-        }
-    }
-
-    /** Delta debugging (Zeller and Hildebrandt): leaves out ever smaller runs of steps. */
-    private static Story shrunk(Story whole) throws IOException, InterruptedException {
-        List<Log.Finding> findings = StoryRun.run(whole).findings();
-        if (findings.isEmpty()) return whole;
-        Rule rule = findings.getFirst().rule();
-        List<Step> steps = whole.steps();
-        for (int size = Integer.highestOneBit(steps.size()); size > 0; size /= 2) {
-            for (int end = steps.size(); end > 0; end -= size) {
-                var fewer = new ArrayList<>(steps);
-                fewer.subList(Math.max(0, end - size), end).clear();
-                findings = StoryRun.run(whole.with(fewer)).findings();
-                if (!findings.isEmpty() && findings.getFirst().rule() == rule) steps = fewer;
-            }
-        }
-        return whole.with(steps);
     }
 }

@@ -1,5 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.lab.faults.Log;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

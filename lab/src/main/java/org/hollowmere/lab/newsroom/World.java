@@ -1,5 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.lab.faults.Log;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -39,7 +39,7 @@ public final class SimNetwork {
     private final Line line;
     private final RandomGenerator random;
     private final Observer observer;
-    private final Map<Address, Listener> listeners = new HashMap<>();
+    private final Map<Address, List<Listener>> listeners = new HashMap<>();
     private final List<BiPredicate<SimMachine, SimMachine>> partitions = new ArrayList<>();
 
     public SimNetwork(Scheduler scheduler, Line line, RandomGenerator random, Observer observer) {
@@ -53,9 +53,8 @@ public final class SimNetwork {
         return new Endpoint(process, address);
     }
 
-    public void listen(SimProcess process, Address address, RpcTransport.Service service) {
-        listeners.put(address, new Listener(process, service));
-    }
+    /** If two running processes have one address, each stream reaches either. */
+ public void listen(SimProcess process, Address address, RpcTransport.Service service) { listeners.computeIfAbsent(address, _ -> new ArrayList<>()).add(new Listener(process, service)); }
 
     /** Loses what one machine sends to another if {@code cuts} says so, until the returned action is run. */
     public Runnable partition(BiPredicate<SimMachine, SimMachine> cuts) {
@@ -63,7 +62,12 @@ public final class SimNetwork {
         return () -> partitions.remove(cuts);
     }
 
-    private boolean isCut(SimProcess from, SimProcess to) {
+    private @Nullable Listener find(Address address) {
+ List<Listener> running = listeners.getOrDefault(address, List.of()).stream().filter(each -> each.process.isAlive()).toList();
+ return running.isEmpty() ? null : running.get(running.size() == 1 ? 0 : random.nextInt(running.size()));
+ }
+
+ private boolean isCut(SimProcess from, SimProcess to) {
         return partitions.stream().anyMatch(cuts -> cuts.test(from.machine(), to.machine()));
     }
 
@@ -176,7 +180,7 @@ public final class SimNetwork {
 
         private void onRequest(byte[] request) {
             if (server == null) {
-                server = listeners.get(peer);
+                server = find(peer);
                 if (server != null && server.process.isAlive()) server.process.onDeath(this::breakOff);
             }
             Listener to = server;

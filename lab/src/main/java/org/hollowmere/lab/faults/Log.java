@@ -1,4 +1,4 @@
-package org.hollowmere.lab.newsroom;
+package org.hollowmere.lab.faults;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,19 +9,19 @@ import java.util.TreeMap;
 import org.hollowmere.lab.newsroom.machine.Scheduler;
 
 /** What happened in one run, and what was wrong with it. */
-final class Log {
-    record Finding(Rule rule, String story) {}
+public final class Log {
+    public record Finding(String rule, String story) {}
 
     private final Scheduler scheduler;
     private final List<String> lines = new ArrayList<>();
     private final List<Finding> findings = new ArrayList<>();
     private final Map<String, Long> counts = new TreeMap<>();
 
-    Log(Scheduler scheduler) {
+    public Log(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    void note(String who, Object what) {
+    public void note(String who, Object what) {
         Duration at = Duration.ofNanos(scheduler.now());
         lines.add(String.format(
                 Locale.ROOT,
@@ -36,26 +36,26 @@ final class Log {
     }
 
     /** Counts the check too, so that a rule that is never put to the test shows. */
-    void check(Rule rule, boolean holds, String who, String otherwise) {
+    public void check(Enum<?> rule, boolean holds, String who, String otherwise) {
         count(rule.name());
         if (holds) return;
-        findings.add(new Finding(rule, who + " " + otherwise));
+        findings.add(new Finding(rule.name(), who + " " + otherwise));
         note(who, "WRONG (" + rule + "): " + otherwise);
     }
 
-    void count(String what) {
+    public void count(String what) {
         counts.merge(what, 1L, Long::sum);
     }
 
-    List<String> lines() {
+    public List<String> lines() {
         return lines;
     }
 
-    List<Finding> findings() {
+    public List<Finding> findings() {
         return findings;
     }
 
-    Map<String, Long> counts() {
+    public Map<String, Long> counts() {
         return counts;
     }
 }

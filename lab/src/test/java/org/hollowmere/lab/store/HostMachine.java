@@ -1,0 +1,108 @@
+package org.hollowmere.lab.store;
+
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import org.hollowmere.store.record.Entry;
+import java.util.function.Function;
+import org.hollowmere.store.platform.Futures;
+import java.util.HashMap;
+import org.hollowmere.store.disk.Holdings;
+import java.io.IOException;
+import org.hollowmere.store.disk.Importer;
+import java.util.List;
+import org.hollowmere.lab.faults.LyingHost;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.newsroom.machine.SimNetwork;
+import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.host.StoreHost;
+import static java.util.Objects.requireNonNull;
+
+/** A real {@link StoreHost} on a simulated machine, and what only the judge can know of its disk. */
+final class HostMachine {
+    final SimMachine machine;
+    final SeatKey key;
+    final int seat;
+    final List<LyingHost.Lie> lies;
+
+    /** What its disk has, by the numbers of the records. */
+    final Map<RecordId, Long> versions = new HashMap<>();
+
+    /** As in seats.pml: each counts until the host has caught up. */
+    boolean old;
+
+    boolean blank;
+
+    /** The machines that it cannot reach, by their numbers. */
+    int cut;
+
+    SimDisk.Image snapshot = SimDisk.Image.EMPTY;
+
+    private @Nullable StoreHost host;
+    private @Nullable SimProcess process;
+
+    HostMachine(SimMachine machine, SeatKey key, List<LyingHost.Lie> lies) {
+        this.machine = machine;
+        this.key = key;
+        this.lies = lies;
+        seat = key.view().runOf(key.address()).orElseThrow().seating().seat();
+    }
+
+    boolean isHonest() {
+        return lies.isEmpty();
+    }
+
+    /** Empty if it is not running. */
+    Optional<Standing> standing() {
+        return Optional.ofNullable(host).filter(_ -> machine.isRunning()).map(StoreHost::standing);
+    }
+
+    boolean serves() {
+        return standing().filter(it -> it.state() == Standing.State.SERVING).isPresent();
+    }
+
+    void start(SimNetwork network, boolean founding) {
+        if (machine.isRunning()) return;
+        host = null;
+        SimProcess started = process = machine.launch();
+        started.start(() -> {
+            try {
+                Importer.Migration migration = founding ? Importer::found : Importer.Migration.NONE;
+                var opened = new StoreHost(machine.disk().folder(), key, new Mirror(), 1L << 30, migration);
+                network.listen(started, key.address(), isHonest() ? opened : new LyingHost(opened, key, new SampleRecords(), () -> lies, started.random(), started.random().nextBoolean() ? 1 : 0.3));
+                opened.start(network.join(started, key.address()));
+                host = opened;
+            } catch (IOException _) {
+                started.kill();
+            }
+        });
+    }
+
+    /** In the host's own process. */
+    <T> T ask(Function<StoreHost, T> question) throws IOException {
+        var answer = new CompletableFuture<T>();
+        requireNonNull(process).start(() -> answer.complete(question.apply(requireNonNull(host))));
+        return Futures.await(answer, Duration.ofMinutes(1));
+    }
+
+    /** Keeps {@link #versions}, so that the judge need not use the disk, where a crash may be waiting. */
+    private final class Mirror extends SampleRecords {
+        @Override
+        public void onOpened(Holdings holdings) throws IOException {
+            versions.clear();
+            holdings.list(ALL, 0, Integer.MAX_VALUE).forEach(line -> versions.put(line.id(), line.version()));
+        }
+
+        @Override
+        public void onStored(Entry entry, Holdings holdings) {
+            versions.put(entry.id(), entry.version());
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package org.hollowmere.lab.store;
+
+import org.hollowmere.core.crypto.Address;
+import java.util.ArrayList;
+import org.hollowmere.store.client.Assurance;
+import java.time.Duration;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.hollowmere.lab.faults.Log;
+import java.util.Map;
+import java.util.Optional;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.lab.newsroom.machine.Scheduler;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.store.protocol.Standing;
+
+/** The assertions of verify/models/seats.pml, on the code that ships. Times are the scheduler's. */
+final class Judge {
+    enum Rule {
+        /** Unless there was a double fault, a read has every record that was confirmed before it began, or what replaces it. */
+        COMPLETE,
+        /** So would a read of any two machines that serve and match, at any moment. */
+        QUORUM,
+        /** After a double fault, a reader who lacks a confirmed record is told of a break, unless a seat has had two machines. */
+        WARNED,
+        /** Nobody is told of a break while hosts have been out one at a time. */
+        NO_FALSE_BREAK,
+        /** With no double fault and at most one empty disk, all seats serve again without a person. */
+        REOPENS,
+        /** In the end the honest hosts have the same records and chunks, and no warning. */
+        CONVERGES,
+        /** In the end no file of theirs has the text of a deleted record. */
+        ERASED,
+        RUNS
+    }
+
+    /**
+     * A write that was confirmed.
+     *
+     * @param honest whether two honest hosts did that
+     */
+    private record Confirmed(Entry entry, long offeredAt, long at, boolean honest) {}
+
+    private static final RecordId FLOOR = SampleRecords.floor(0).id();
+
+    private final Log log;
+    private final Scheduler scheduler;
+    private final List<HostMachine> machines;
+    private final List<Confirmed> confirmed = new ArrayList<>();
+    private long doubleFaultAt = -1;
+    private long diskLostAt = -1;
+    private boolean hadOverlap;
+    private boolean hadWrongClock;
+
+    Judge(Log log, Scheduler scheduler, List<HostMachine> machines) {
+        this.log = log;
+        this.scheduler = scheduler;
+        this.machines = machines;
+    }
+
+    boolean hadDoubleFault() {
+        return doubleFaultAt >= 0;
+    }
+
+    /** Spare machines can then form a group of their own. */
+    boolean claimsNothing() {
+        return hadDoubleFault() && hasSpareMachines();
+    }
+
+    void onWrongClock() {
+        hadWrongClock = true;
+    }
+
+    void onDiskLost() {
+        diskLostAt = scheduler.now();
+    }
+
+    void onLossAccepted() {
+        doubleFaultAt = scheduler.now();
+    }
+
+    /** Before and after each step, and often in between. */
+    void audit() {
+        for (HostMachine each : machines) {
+            if (each.serves()) each.old = each.blank = false;
+        }
+        for (HostMachine a : machines) {
+            for (HostMachine b : machines) {
+                if (a.seat == b.seat) continue;
+                if (isOld(a) && (isOld(b) || b.blank)) doubleFaultAt = scheduler.now();
+                hadOverlap |= !a.serves() && !b.serves();
+                if (a.seat < b.seat && a.isHonest() && b.isHonest() && a.serves() && b.serves()) checkPair(a, b);
+            }
+        }
+    }
+
+    void onWritten(List<Entry> entries, long offeredAt, Quorum took) {
+        log.count("writes that ended " + took.assurance());
+        if (!took.assurance().isAtLeast(Assurance.CONFIRMED)) return;
+        boolean honest = honestOf(took).assurance().isAtLeast(Assurance.CONFIRMED);
+        for (Entry entry : entries) confirmed.add(new Confirmed(entry, offeredAt, scheduler.now(), honest));
+    }
+
+    void onRead(String who, long startedAt, Map<RecordId, Long> versions, Quorum quorum) {
+        audit();
+        log.count("reads that ended " + quorum.assurance());
+        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || claimsNothing()) return;
+        boolean isAll = quorum.assurance() == Assurance.ALL;
+        if (!hadOverlap && !hasSpareMachines() && (isAll || honestOf(quorum).equals(quorum)) && machines.stream().allMatch(HostMachine::isHonest)) {
+            log.check(Rule.NO_FALSE_BREAK, quorum.lastBreak().isEmpty(), who, "is told of a break");
+        }
+        for (Confirmed each : confirmed) {
+            // With a liar's receipt there may be one copy, which only a read of all three is sure to meet.
+            boolean isOwed = each.honest || (isAll && diskLostAt < each.offeredAt && !hasSpareMachines());
+            if (each.at < startedAt && isOwed) check(Rule.COMPLETE, who, each, has(versions, each.entry), quorum);
+        }
+    }
+
+    static boolean has(Map<RecordId, Long> versions, Entry entry) {
+        boolean isBelowFloor = entry.floor().isEmpty() && entry.id().revealPrefix() <= versions.getOrDefault(FLOOR, -1L);
+        return isBelowFloor || versions.getOrDefault(entry.id(), Holding.ABSENT) >= entry.version();
+    }
+
+    private void checkPair(HostMachine a, HostMachine b) {
+        var standings = new LinkedHashMap<Address, Standing>();
+        for (HostMachine each : List.of(a, b)) standings.put(each.key.address(), each.standing().orElseThrow());
+        var quorum = new Quorum(standings, Map.of());
+        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || claimsNothing()) return;
+        for (Confirmed each : confirmed) {
+            if (each.honest) check(Rule.QUORUM, a.machine.name() + " with " + b.machine.name(), each, has(a.versions, each.entry) || has(b.versions, each.entry), quorum);
+        }
+    }
+
+    private void check(Rule rule, String who, Confirmed each, boolean has, Quorum quorum) {
+        if (has || doubleFaultAt < each.offeredAt) {
+            log.check(rule, has, who, "lacks record " + each.entry.id().revealPrefix() + " in version " + each.entry.version());
+            return;
+        }
+        long earliest = hadWrongClock ? 1 : SimMachine.trueTime(scheduler) - Duration.ofNanos(scheduler.now() - each.offeredAt).toMillis() - 1;
+        log.check(Rule.WARNED, quorum.lastBreak().orElse(0) >= earliest, who, "lacks record " + each.entry.id().revealPrefix() + ", and knows of no break since");
+    }
+
+    private Quorum honestOf(Quorum quorum) {
+        return quorum.without(host -> machines.stream().anyMatch(it -> !it.isHonest() && it.key.address().equals(host)) ? Optional.of(Refusal.of(Refusal.Reason.FORGED)) : Optional.empty());
+    }
+
+    /** Of two machines with one key, either may begin a run that the other's disk is old to. A liar can forget a replacement. */
+    private boolean isOld(HostMachine machine) {
+        boolean hasTwin = machines.stream().anyMatch(other -> other != machine && other.key.address().equals(machine.key.address()));
+        return machine.old || hasTwin || (!machine.isHonest() && hasSpareMachines());
+    }
+
+    private boolean hasSpareMachines() {
+        return machines.stream().map(machine -> machine.seat).distinct().count() < machines.size();
+    }
+}

@@ -1,0 +1,45 @@
+package org.hollowmere.lab.store;
+
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import org.hollowmere.lab.faults.Log;
+import org.hollowmere.lab.faults.Search;
+import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.charset.StandardCharsets;
+import java.io.PrintWriter;
+
+/** The store's fault search. docs/lab.md says how to run many seeds, or to see one. */
+@org.junit.jupiter.api.Tag("slow")
+class StoreSearchTest {
+    private static final Search<Step> SEARCH = new Search<>(RandomStory::draw, StoryRun::run);
+
+    /** With a first seed and a count, it searches. With one seed, it prints that story, shrunk if it fails. */
+    static void main(String[] arguments) throws Exception {
+        long seed = Long.parseLong(arguments[0]);
+        var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        if (arguments.length > 1) System.exit(Math.min(1, SEARCH.run(seed, Integer.parseInt(arguments[1]), Runtime.getRuntime().availableProcessors(), out)));
+        StoryRun.run(seed, SEARCH.shrunk(seed)).lines().forEach(out::println);
+    }
+
+    @Test
+    void aBatchOfStoriesBreaksNoRuleAndTestsEach() throws Exception {
+        var checked = new HashSet<String>();
+        for (int i = 1; i <= 100; i++) {
+            Log log = StoryRun.run(Seeds.of(i), RandomStory.draw(Seeds.of(i)));
+            assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
+            checked.addAll(log.counts().keySet());
+        }
+        assertThat(EnumSet.complementOf(EnumSet.of(Judge.Rule.RUNS, Judge.Rule.WARNED))).map(Judge.Rule::name).isSubsetOf(checked);
+    }
+
+    @Test
+    void aSeedGivesTheSameHistoryEveryTime() throws Exception {
+        for (int i = 1; i <= 5; i++) {
+            List<Step> steps = RandomStory.draw(Seeds.of(i));
+            assertThat(StoryRun.run(Seeds.of(i), steps).lines()).hasSizeGreaterThan(15).isEqualTo(StoryRun.run(Seeds.of(i), steps).lines());
+        }
+    }
+}
