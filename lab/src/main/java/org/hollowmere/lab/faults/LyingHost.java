@@ -1,30 +1,30 @@
 package org.hollowmere.lab.faults;
 
-import org.hollowmere.core.crypto.Address;
-import java.util.ArrayList;
-import org.hollowmere.core.wire.Bytes;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Format;
 import org.hollowmere.store.record.Holding;
-import org.hollowmere.core.wire.Id;
-import java.util.List;
 import org.hollowmere.store.record.Listed;
-import org.hollowmere.core.wire.Malformed;
-import java.util.Map;
-import java.util.Optional;
-import org.hollowmere.store.platform.Platform;
-import java.util.random.RandomGenerator;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.rpc.RpcTransport;
-import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.store.protocol.Standing;
-import java.util.function.Supplier;
 
 /** Stands in front of an honest host, with its key, and answers some of the requests with a lie. */
 public final class LyingHost implements RpcTransport.Service {
@@ -62,7 +62,13 @@ public final class LyingHost implements RpcTransport.Service {
     private final Map<Class<?>, byte[]> lastAnswers = new ConcurrentHashMap<>();
 
     /** It lies to this share of the requests, while it has any lie to tell. */
-    public LyingHost(RpcTransport.Service honest, SeatKey key, Format format, Supplier<List<Lie>> lies, RandomGenerator random, double share) {
+    public LyingHost(
+            RpcTransport.Service honest,
+            SeatKey key,
+            Format format,
+            Supplier<List<Lie>> lies,
+            RandomGenerator random,
+            double share) {
         this.honest = honest;
         this.key = key;
         this.format = format;
@@ -88,7 +94,8 @@ public final class LyingHost implements RpcTransport.Service {
         byte[] last = lastAnswers.get(request.getClass());
         Optional<Response> withoutAsking = withoutAsking(lie, request);
         if (lie == Lie.DELAY) Platform.current().sleep(Duration.ofMillis(random.nextInt(50_000)));
-        byte[] truth = truth(caller, withoutAsking.isEmpty() ? asked : new Request.Envelope(asked.view(), new Request.Hello(false)));
+        byte[] truth = truth(
+                caller, withoutAsking.isEmpty() ? asked : new Request.Envelope(asked.view(), new Request.Hello(false)));
         Response.Envelope honestly = Response.Envelope.parse(truth, key.view(), key.address());
         Standing standing = honestly.standing();
         Response response = withoutAsking.orElse(honestly.response());
@@ -102,7 +109,8 @@ public final class LyingHost implements RpcTransport.Service {
                 return last == null ? truth : last;
             }
             case FIRST_ANSWER -> response = firstAnswers.getOrDefault(request.getClass(), response);
-            case FALSE_RESTART -> standing = serving(standing, Platform.current().wallClock());
+            case FALSE_RESTART ->
+                standing = serving(standing, Platform.current().wallClock());
             case FALSE_CONTINUITY -> standing = serving(standing, 0);
             case HIDING -> {
                 standing = serving(standing, 0);
@@ -110,8 +118,10 @@ public final class LyingHost implements RpcTransport.Service {
             }
             case ENDLESS_LISTING -> {
                 if (response instanceof Response.Listing page) {
-                    var junk = new Listed(page.next().position(), new RecordId(Bytes.random(random, Id.SIZE)), 0, new byte[0]);
-                    response = new Response.Listing(random.nextBoolean() ? List.of(junk) : page.lines(), page.next(), true);
+                    var junk = new Listed(
+                            page.next().position(), new RecordId(Bytes.random(random, Id.SIZE)), 0, new byte[0]);
+                    response = new Response.Listing(
+                            random.nextBoolean() ? List.of(junk) : page.lines(), page.next(), true);
                 }
             }
             default -> {}
@@ -125,17 +135,25 @@ public final class LyingHost implements RpcTransport.Service {
             for (byte[] bytes : put.records()) {
                 Entry entry = format.verify(bytes);
                 if (entry.isTombstone() != (lie == Lie.FALSE_DELETION)) return Optional.empty();
-                holdings.add(new Holding(entry.id(), entry.version(), entry.chunks().count(), true, Entry.NEVER, Optional.empty()));
+                holdings.add(new Holding(
+                        entry.id(), entry.version(), entry.chunks().count(), true, Entry.NEVER, Optional.empty()));
             }
             return Optional.of(new Response.Holdings(holdings));
         }
         if (lie != Lie.DENIAL) return Optional.empty();
-        return Optional.ofNullable(switch (request) {
-            case Request.Get(List<RecordId> ids) -> new Response.Records(Collections.nCopies(ids.size(), new byte[0]));
-            case Request.GetChunk _ -> Response.Declined.as(Refusal.Reason.NOT_HELD);
-            case Request.Check(List<RecordId> ids) -> new Response.Holdings(ids.stream().map(id -> random.nextBoolean() ? Holding.absent(id) : new Holding(id, Entry.TOMBSTONE, 0, true, 0, Optional.empty())).toList());
-            default -> null;
-        });
+        return Optional.ofNullable(
+                switch (request) {
+                    case Request.Get(List<RecordId> ids) ->
+                        new Response.Records(Collections.nCopies(ids.size(), new byte[0]));
+                    case Request.GetChunk _ -> Response.Declined.as(Refusal.Reason.NOT_HELD);
+                    case Request.Check(List<RecordId> ids) ->
+                        new Response.Holdings(ids.stream()
+                                .map(id -> random.nextBoolean()
+                                        ? Holding.absent(id)
+                                        : new Holding(id, Entry.TOMBSTONE, 0, true, 0, Optional.empty()))
+                                .toList());
+                    default -> null;
+                });
     }
 
     private static Response hidden(Response response) {
@@ -153,7 +171,8 @@ public final class LyingHost implements RpcTransport.Service {
     private byte[] truth(Address caller, Request.Envelope request) throws Malformed {
         byte[] answer = honest.answer(caller, request.toBytes());
         Class<?> kind = request.request().getClass();
-        firstAnswers.putIfAbsent(kind, Response.Envelope.parse(answer, key.view(), key.address()).response());
+        firstAnswers.putIfAbsent(
+                kind, Response.Envelope.parse(answer, key.view(), key.address()).response());
         lastAnswers.put(kind, answer);
         return answer;
     }

@@ -1,16 +1,16 @@
 package org.hollowmere.lab.faults;
 
-import java.util.ArrayList;
-import java.util.concurrent.Executors;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.ExecutionException;
-import java.io.PrintWriter;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /**
  * Runs drawn stories, and shrinks one that breaks a rule.
@@ -27,12 +27,15 @@ public record Search<S>(LongFunction<List<S>> draw, Runner<S> runner) {
     private record Result(List<Log.Finding> findings, Map<String, Long> counts) {}
 
     /** Prints each seed that fails, and how often each rule was tested. Returns how many failed. */
-    public int run(long firstSeed, int seeds, int threads, PrintWriter out) throws InterruptedException, ExecutionException {
+    public int run(long firstSeed, int seeds, int threads, PrintWriter out)
+            throws InterruptedException, ExecutionException {
         var checks = new TreeMap<String, Long>();
         var broken = new TreeMap<String, Integer>();
         int failed = 0;
         try (var pool = Executors.newFixedThreadPool(threads)) {
-            List<Future<Result>> results = LongStream.range(firstSeed, firstSeed + seeds).mapToObj(seed -> pool.submit(() -> run(seed))).toList();
+            List<Future<Result>> results = LongStream.range(firstSeed, firstSeed + seeds)
+                    .mapToObj(seed -> pool.submit(() -> run(seed)))
+                    .toList();
             for (int i = 0; i < seeds; i++) {
                 Result result = results.get(i).get();
                 result.counts.forEach((what, count) -> checks.merge(what, count, Long::sum));

@@ -1,19 +1,11 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.Log;
-import org.hollowmere.lab.faults.Search;
-
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.LongStream;
+import org.hollowmere.lab.faults.Log;
+import org.hollowmere.lab.faults.Search;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,7 +17,9 @@ import picocli.CommandLine.Spec;
         description =
                 "Run hosts, desks and sources under random faults in virtual time, and check all that people are told.")
 public final class NewsroomSearch implements Callable<Integer> {
-    private static final Search<Step> SEARCH = new Search<>(seed -> RandomStory.draw(seed).steps(), (seed, steps) -> StoryRun.run(RandomStory.draw(seed).with(steps)));
+    private static final Search<Step> SEARCH = new Search<>(
+            seed -> RandomStory.draw(seed).steps(),
+            (seed, steps) -> StoryRun.run(RandomStory.draw(seed).with(steps)));
 
     @Spec
     @SuppressWarnings("NullAway.Init")

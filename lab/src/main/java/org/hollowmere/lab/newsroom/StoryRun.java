@@ -1,7 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.Log;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;

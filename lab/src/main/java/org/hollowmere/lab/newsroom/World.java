@@ -1,13 +1,12 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.Log;
-
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.newsroom.machine.Scheduler;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;

@@ -1,11 +1,10 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.Log;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
 import java.util.HashSet;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -1,13 +1,12 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.Log;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.newsroom.Step.Begin;
 import org.hollowmere.lab.newsroom.Step.End;
 import org.hollowmere.lab.newsroom.Step.Fetch;

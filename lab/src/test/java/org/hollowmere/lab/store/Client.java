@@ -1,39 +1,39 @@
 package org.hollowmere.lab.store;
 
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.store.client.Assurance;
-import org.hollowmere.core.wire.Bytes;
-import java.util.concurrent.CompletableFuture;
-import org.hollowmere.store.client.Cursor;
-import java.time.Duration;
-import org.hollowmere.store.record.Entry;
-import org.hollowmere.store.client.Found;
-import org.hollowmere.store.client.GroupClient;
-import java.util.HashMap;
-import org.hollowmere.store.record.Holding;
-import org.hollowmere.store.client.HostChannel;
 import java.io.IOException;
-import org.hollowmere.core.wire.Id;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import org.hollowmere.lab.faults.Log;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.hollowmere.store.client.Page;
-import org.hollowmere.store.client.Patience;
-import org.hollowmere.store.client.Quorum;
-import org.hollowmere.store.record.RecordId;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
-import org.hollowmere.store.rpc.RpcTransport;
-import org.hollowmere.store.SampleRecords;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.newsroom.machine.Scheduler;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.HostChannel;
+import org.hollowmere.store.client.Page;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Slice;
-import java.util.stream.Stream;
 import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
 
 /** A caller that lasts for the whole story. Any number of its requests can be under way. */
 final class Client {
@@ -64,7 +64,14 @@ final class Client {
     }
 
     /** One that {@code remembers} nothing may reach any machine, even a replaced one. */
-    Client(SimMachine machine, SimNetwork network, View first, boolean remembers, Judge judge, Log log, Scheduler scheduler) {
+    Client(
+            SimMachine machine,
+            SimNetwork network,
+            View first,
+            boolean remembers,
+            Judge judge,
+            Log log,
+            Scheduler scheduler) {
         this.machine = machine;
         this.first = first;
         this.remembers = remembers;
@@ -90,7 +97,11 @@ final class Client {
         var _ = start(hosts -> {
             write(hosts, List.of(SampleRecords.withChunks(number, chunks)));
             try (HostChannel host = hosts.connect(to)) {
-                for (int i = 0; i < chunks; i++) host.ask(new Request.PutChunk(NO_CREDENTIAL, SampleRecords.id(number), i, SampleRecords.chunk(number, i)), Response.Holdings.class);
+                for (int i = 0; i < chunks; i++)
+                    host.ask(
+                            new Request.PutChunk(
+                                    NO_CREDENTIAL, SampleRecords.id(number), i, SampleRecords.chunk(number, i)),
+                            Response.Holdings.class);
             }
         });
     }
@@ -101,11 +112,20 @@ final class Client {
             if (scan) {
                 Slice slice = hosts.scan(SampleRecords.BOX, Optional.empty(), NO_CREDENTIAL, patience());
                 var found = new HashMap<RecordId, Long>();
-                note(Stream.concat(slice.found().stream(), slice.floor().stream()).toList(), found);
+                note(
+                        Stream.concat(slice.found().stream(), slice.floor().stream())
+                                .toList(),
+                        found);
                 if (slice.next().isEmpty()) onRead(startedAt, found, slice.quorum());
             } else if (!isReading) {
                 isReading = true;
-                Page last = hosts.readToEnd(process.random().nextBoolean() ? SampleRecords.ALL : SampleRecords.ALL.inlined(), NO_CREDENTIAL, cursor, line -> line.version() > read.getOrDefault(line.id(), Holding.ABSENT), patience(), page -> note(page.found(), read));
+                Page last = hosts.readToEnd(
+                        process.random().nextBoolean() ? SampleRecords.ALL : SampleRecords.ALL.inlined(),
+                        NO_CREDENTIAL,
+                        cursor,
+                        line -> line.version() > read.getOrDefault(line.id(), Holding.ABSENT),
+                        patience(),
+                        page -> note(page.found(), read));
                 cursor = last.next();
                 isReading = false;
                 onRead(startedAt, read, last.complete());
@@ -114,14 +134,25 @@ final class Client {
     }
 
     private void onRead(long startedAt, Map<RecordId, Long> versions, Quorum quorum) {
-        log.note(machine.name(), "has read " + versions.keySet().stream().map(Id::revealPrefix).sorted().toList() + ": " + quorum.assurance());
+        log.note(
+                machine.name(),
+                "has read "
+                        + versions.keySet().stream()
+                                .map(Id::revealPrefix)
+                                .sorted()
+                                .toList() + ": " + quorum.assurance());
         judge.onRead(machine.name(), startedAt, versions, quorum);
     }
 
     private void write(GroupClient hosts, List<Entry> entries) throws IOException {
         long offeredAt = scheduler.now();
         Quorum took = hosts.write(entries, NO_CREDENTIAL, patience()).took(entries);
-        log.note(machine.name(), "has written " + entries.stream().map(entry -> entry.id().revealPrefix()).toList() + ": " + took.assurance());
+        log.note(
+                machine.name(),
+                "has written "
+                        + entries.stream()
+                                .map(entry -> entry.id().revealPrefix())
+                                .toList() + ": " + took.assurance());
         judge.onWritten(entries, offeredAt, took);
     }
 
@@ -136,7 +167,8 @@ final class Client {
     private CompletableFuture<Void> start(Use use) {
         var done = new CompletableFuture<Void>();
         process.start(() -> {
-            if (group == null || !remembers) group = new GroupClient(network, new SampleRecords(), View.empty(first.group()), known);
+            if (group == null || !remembers)
+                group = new GroupClient(network, new SampleRecords(), View.empty(first.group()), known);
             try {
                 use.of(group);
             } catch (IOException _) {

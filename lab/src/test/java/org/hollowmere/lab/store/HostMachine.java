@@ -1,29 +1,30 @@
 package org.hollowmere.lab.store;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.hollowmere.store.record.Entry;
-import java.util.function.Function;
-import org.hollowmere.store.platform.Futures;
-import java.util.HashMap;
-import org.hollowmere.store.disk.Holdings;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import org.hollowmere.store.disk.Importer;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import org.hollowmere.lab.faults.LyingHost;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.hollowmere.store.record.RecordId;
-import org.hollowmere.store.SampleRecords;
-import org.hollowmere.store.group.SeatKey;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
-import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.disk.Holdings;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.StoreHost;
-import static java.util.Objects.requireNonNull;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /** A real {@link StoreHost} on a simulated machine, and what only the judge can know of its disk. */
 final class HostMachine {
@@ -76,7 +77,18 @@ final class HostMachine {
             try {
                 Importer.Migration migration = founding ? Importer::found : Importer.Migration.NONE;
                 var opened = new StoreHost(machine.disk().folder(), key, new Mirror(), 1L << 30, migration);
-                network.listen(started, key.address(), isHonest() ? opened : new LyingHost(opened, key, new SampleRecords(), () -> lies, started.random(), started.random().nextBoolean() ? 1 : 0.3));
+                network.listen(
+                        started,
+                        key.address(),
+                        isHonest()
+                                ? opened
+                                : new LyingHost(
+                                        opened,
+                                        key,
+                                        new SampleRecords(),
+                                        () -> lies,
+                                        started.random(),
+                                        started.random().nextBoolean() ? 1 : 0.3));
                 opened.start(network.join(started, key.address()));
                 host = opened;
             } catch (IOException _) {

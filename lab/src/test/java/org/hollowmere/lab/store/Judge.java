@@ -1,23 +1,23 @@
 package org.hollowmere.lab.store;
 
-import org.hollowmere.core.crypto.Address;
-import java.util.ArrayList;
-import org.hollowmere.store.client.Assurance;
 import java.time.Duration;
-import org.hollowmere.store.record.Entry;
-import org.hollowmere.store.record.Holding;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.hollowmere.lab.faults.Log;
 import java.util.Map;
 import java.util.Optional;
-import org.hollowmere.store.client.Quorum;
-import org.hollowmere.store.record.RecordId;
-import org.hollowmere.store.record.Refusal;
-import org.hollowmere.store.SampleRecords;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.newsroom.machine.Scheduler;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
 
 /** The assertions of verify/models/seats.pml, on the code that ships. Times are the scheduler's. */
 final class Judge {
@@ -111,7 +111,10 @@ final class Judge {
         log.count("reads that ended " + quorum.assurance());
         if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || claimsNothing()) return;
         boolean isAll = quorum.assurance() == Assurance.ALL;
-        if (!hadOverlap && !hasSpareMachines() && (isAll || honestOf(quorum).equals(quorum)) && machines.stream().allMatch(HostMachine::isHonest)) {
+        if (!hadOverlap
+                && !hasSpareMachines()
+                && (isAll || honestOf(quorum).equals(quorum))
+                && machines.stream().allMatch(HostMachine::isHonest)) {
             log.check(Rule.NO_FALSE_BREAK, quorum.lastBreak().isEmpty(), who, "is told of a break");
         }
         for (Confirmed each : confirmed) {
@@ -122,36 +125,60 @@ final class Judge {
     }
 
     static boolean has(Map<RecordId, Long> versions, Entry entry) {
-        boolean isBelowFloor = entry.floor().isEmpty() && entry.id().revealPrefix() <= versions.getOrDefault(FLOOR, -1L);
+        boolean isBelowFloor =
+                entry.floor().isEmpty() && entry.id().revealPrefix() <= versions.getOrDefault(FLOOR, -1L);
         return isBelowFloor || versions.getOrDefault(entry.id(), Holding.ABSENT) >= entry.version();
     }
 
     private void checkPair(HostMachine a, HostMachine b) {
         var standings = new LinkedHashMap<Address, Standing>();
-        for (HostMachine each : List.of(a, b)) standings.put(each.key.address(), each.standing().orElseThrow());
+        for (HostMachine each : List.of(a, b))
+            standings.put(each.key.address(), each.standing().orElseThrow());
         var quorum = new Quorum(standings, Map.of());
         if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || claimsNothing()) return;
         for (Confirmed each : confirmed) {
-            if (each.honest) check(Rule.QUORUM, a.machine.name() + " with " + b.machine.name(), each, has(a.versions, each.entry) || has(b.versions, each.entry), quorum);
+            if (each.honest)
+                check(
+                        Rule.QUORUM,
+                        a.machine.name() + " with " + b.machine.name(),
+                        each,
+                        has(a.versions, each.entry) || has(b.versions, each.entry),
+                        quorum);
         }
     }
 
     private void check(Rule rule, String who, Confirmed each, boolean has, Quorum quorum) {
         if (has || doubleFaultAt < each.offeredAt) {
-            log.check(rule, has, who, "lacks record " + each.entry.id().revealPrefix() + " in version " + each.entry.version());
+            log.check(
+                    rule,
+                    has,
+                    who,
+                    "lacks record " + each.entry.id().revealPrefix() + " in version " + each.entry.version());
             return;
         }
-        long earliest = hadWrongClock ? 1 : SimMachine.trueTime(scheduler) - Duration.ofNanos(scheduler.now() - each.offeredAt).toMillis() - 1;
-        log.check(Rule.WARNED, quorum.lastBreak().orElse(0) >= earliest, who, "lacks record " + each.entry.id().revealPrefix() + ", and knows of no break since");
+        long earliest = hadWrongClock
+                ? 1
+                : SimMachine.trueTime(scheduler)
+                        - Duration.ofNanos(scheduler.now() - each.offeredAt).toMillis()
+                        - 1;
+        log.check(
+                Rule.WARNED,
+                quorum.lastBreak().orElse(0) >= earliest,
+                who,
+                "lacks record " + each.entry.id().revealPrefix() + ", and knows of no break since");
     }
 
     private Quorum honestOf(Quorum quorum) {
-        return quorum.without(host -> machines.stream().anyMatch(it -> !it.isHonest() && it.key.address().equals(host)) ? Optional.of(Refusal.of(Refusal.Reason.FORGED)) : Optional.empty());
+        return quorum.without(host -> machines.stream()
+                        .anyMatch(it -> !it.isHonest() && it.key.address().equals(host))
+                ? Optional.of(Refusal.of(Refusal.Reason.FORGED))
+                : Optional.empty());
     }
 
     /** Of two machines with one key, either may begin a run that the other's disk is old to. A liar can forget a replacement. */
     private boolean isOld(HostMachine machine) {
-        boolean hasTwin = machines.stream().anyMatch(other -> other != machine && other.key.address().equals(machine.key.address()));
+        boolean hasTwin = machines.stream()
+                .anyMatch(other -> other != machine && other.key.address().equals(machine.key.address()));
         return machine.old || hasTwin || (!machine.isHonest() && hasSpareMachines());
     }
 

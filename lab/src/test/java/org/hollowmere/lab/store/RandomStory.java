@@ -2,9 +2,9 @@ package org.hollowmere.lab.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import java.util.function.Supplier;
 import org.hollowmere.lab.scenario.SeededRandom;
 
 /** Draws steps. Each seed uses only some kinds, so that rare combinations come up often (Groce et al., "Swarm Testing"). */
@@ -23,7 +23,8 @@ final class RandomStory {
     }
 
     private List<Step> steps() {
-        List<Supplier<List<Step>>> faults = new ArrayList<>(List.of(() -> restart(Step.Disk.OLD), this::cutHost, this::cutClient));
+        List<Supplier<List<Step>>> faults =
+                new ArrayList<>(List.of(() -> restart(Step.Disk.OLD), this::cutHost, this::cutClient));
         Stream.<Supplier<List<Step>>>of(
                         () -> restart(Step.Disk.INTACT),
                         () -> restart(Step.Disk.POWER_CUT),
@@ -35,7 +36,8 @@ final class RandomStory {
                         () -> List.of(new Step.FillDisk(anyone(), !oneIn(3))),
                         () -> List.of(new Step.Replace(anyone(), !oneIn(3), oneIn(3))),
                         () -> List.of(new Step.Twin(anyone(), oneIn(2))),
-                        () -> List.of(new Step.WrongClock(anyone(), !oneIn(4), (oneIn(2) ? -1 : 1) * logUniform(1, 9000))),
+                        () -> List.of(
+                                new Step.WrongClock(anyone(), !oneIn(4), (oneIn(2) ? -1 : 1) * logUniform(1, 9000))),
                         this::hiddenWrite,
                         this::hiddenReplacement)
                 .filter(_ -> oneIn(3))
@@ -44,7 +46,8 @@ final class RandomStory {
         for (int left = random.nextInt(15, 45); left > 0; left--) {
             int percent = random.nextInt(100);
             if (percent < 45) steps.add(use());
-            else if (percent < 78) steps.addAll(faults.get(random.nextInt(faults.size())).get());
+            else if (percent < 78)
+                steps.addAll(faults.get(random.nextInt(faults.size())).get());
             else if (percent < 83) steps.add(new Step.Snapshot(anyone()));
             else if (percent < 88) steps.add(new Step.Start(anyone()));
             else steps.addAll(List.of(new Step.Heal(), new Step.Wait(logUniform(2_000, 70_000))));
@@ -67,22 +70,35 @@ final class RandomStory {
         int missing = random.nextInt(3);
         int signer = (missing + random.nextInt(1, 3)) % 3;
         int client = anyone();
-        var steps = new ArrayList<Step>(List.of(new Step.CutHost(missing, ~0), new Step.CutClient(client, oneIn(2) ? 1 << missing : ~(1 << signer)), new Step.Write(client, 1), pause()));
-        steps.addAll(List.of(new Step.Stop(signer, oneIn(3) ? Step.Disk.EMPTY : Step.Disk.OLD), new Step.CutHost(missing, oneIn(2) ? 0 : ~(1 << signer)), new Step.Start(signer), pause()));
-        if (oneIn(2)) steps.addAll(List.of(new Step.CutHost(missing, ~0), new Step.CutClient(client, 1 << signer | 1 << missing)));
+        var steps = new ArrayList<Step>(List.of(
+                new Step.CutHost(missing, ~0),
+                new Step.CutClient(client, oneIn(2) ? 1 << missing : ~(1 << signer)),
+                new Step.Write(client, 1),
+                pause()));
+        steps.addAll(List.of(
+                new Step.Stop(signer, oneIn(3) ? Step.Disk.EMPTY : Step.Disk.OLD),
+                new Step.CutHost(missing, oneIn(2) ? 0 : ~(1 << signer)),
+                new Step.Start(signer),
+                pause()));
+        if (oneIn(2))
+            steps.addAll(
+                    List.of(new Step.CutHost(missing, ~0), new Step.CutClient(client, 1 << signer | 1 << missing)));
         return steps;
     }
 
     /** A replacement that the former holder does not hear of, while the others restart and clients write to whom they can. */
     private List<Step> hiddenReplacement() {
         int seat = random.nextInt(3);
-        var steps = new ArrayList<Step>(List.of(new Step.CutHost(seat, ~0), oneIn(3) ? new Step.Twin(seat, oneIn(2)) : new Step.Replace(seat, false, false)));
+        var steps = new ArrayList<Step>(List.of(
+                new Step.CutHost(seat, ~0),
+                oneIn(3) ? new Step.Twin(seat, oneIn(2)) : new Step.Replace(seat, false, false)));
         for (int left = random.nextInt(3, 8); left > 0; left--) {
-            steps.addAll(switch (random.nextInt(4)) {
-                case 0 -> restart(oneIn(2) ? Step.Disk.OLD : Step.Disk.INTACT);
-                case 1 -> List.of(cutClient().getFirst(), new Step.Write(anyone(), 1));
-                default -> cutHost();
-            });
+            steps.addAll(
+                    switch (random.nextInt(4)) {
+                        case 0 -> restart(oneIn(2) ? Step.Disk.OLD : Step.Disk.INTACT);
+                        case 1 -> List.of(cutClient().getFirst(), new Step.Write(anyone(), 1));
+                        default -> cutHost();
+                    });
             steps.add(pause());
         }
         return steps;

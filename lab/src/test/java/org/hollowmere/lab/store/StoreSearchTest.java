@@ -1,5 +1,9 @@
 package org.hollowmere.lab.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -7,9 +11,6 @@ import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.faults.Search;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.charset.StandardCharsets;
-import java.io.PrintWriter;
 
 /** The store's fault search. docs/lab.md says how to run many seeds, or to see one. */
 @org.junit.jupiter.api.Tag("slow")
@@ -20,7 +21,14 @@ class StoreSearchTest {
     static void main(String[] arguments) throws Exception {
         long seed = Long.parseLong(arguments[0]);
         var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        if (arguments.length > 1) System.exit(Math.min(1, SEARCH.run(seed, Integer.parseInt(arguments[1]), Runtime.getRuntime().availableProcessors(), out)));
+        if (arguments.length > 1)
+            System.exit(Math.min(
+                    1,
+                    SEARCH.run(
+                            seed,
+                            Integer.parseInt(arguments[1]),
+                            Runtime.getRuntime().availableProcessors(),
+                            out)));
         StoryRun.run(seed, SEARCH.shrunk(seed)).lines().forEach(out::println);
     }
 
@@ -32,14 +40,18 @@ class StoreSearchTest {
             assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
             checked.addAll(log.counts().keySet());
         }
-        assertThat(EnumSet.complementOf(EnumSet.of(Judge.Rule.RUNS, Judge.Rule.WARNED))).map(Judge.Rule::name).isSubsetOf(checked);
+        assertThat(EnumSet.complementOf(EnumSet.of(Judge.Rule.RUNS, Judge.Rule.WARNED)))
+                .map(Judge.Rule::name)
+                .isSubsetOf(checked);
     }
 
     @Test
     void aSeedGivesTheSameHistoryEveryTime() throws Exception {
         for (int i = 1; i <= 5; i++) {
             List<Step> steps = RandomStory.draw(Seeds.of(i));
-            assertThat(StoryRun.run(Seeds.of(i), steps).lines()).hasSizeGreaterThan(15).isEqualTo(StoryRun.run(Seeds.of(i), steps).lines());
+            assertThat(StoryRun.run(Seeds.of(i), steps).lines())
+                    .hasSizeGreaterThan(15)
+                    .isEqualTo(StoryRun.run(Seeds.of(i), steps).lines());
         }
     }
 }

@@ -1,51 +1,51 @@
 package org.hollowmere.lab.store;
 
-import org.hollowmere.core.crypto.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import org.hollowmere.core.wire.Bytes;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.hollowmere.store.record.Entry;
-import java.nio.file.Files;
-import org.hollowmere.store.platform.Futures;
-import org.hollowmere.store.client.GroupClient;
 import java.util.HashSet;
-import org.hollowmere.store.record.Holding;
-import org.hollowmere.store.protocol.HostStatus;
-import java.io.IOException;
-import org.hollowmere.core.wire.Id;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.store.client.Operator;
-import java.nio.file.Path;
-import org.hollowmere.store.platform.Platform;
-import java.util.random.RandomGenerator;
-import org.hollowmere.store.SampleRecords;
+import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.lab.newsroom.machine.Scheduler;
-import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.store.group.Seating;
-import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
-import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.store.host.StoreHost;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
+import org.hollowmere.lab.scenario.SeededRandom;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Operator;
+import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
-import java.nio.charset.StandardCharsets;
-import org.hollowmere.lab.scenario.SeededRandom;
-import org.hollowmere.lab.history.Scratch;
+import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
 
 /** Founds a group, takes a story's steps, ends every fault, and checks that all is well again. */
 final class StoryRun {
@@ -78,7 +78,11 @@ final class StoryRun {
         seeds = new SeededRandom(seed);
         random = seeds.stream("world");
         scheduler = new Scheduler(seeds.stream("scheduler"));
-        network = new SimNetwork(scheduler, new SimNetwork.Line(Duration.ofMillis(random.nextInt(20, 400)), 1_000_000), seeds.stream("network"), (_, _) -> {});
+        network = new SimNetwork(
+                scheduler,
+                new SimNetwork.Line(Duration.ofMillis(random.nextInt(20, 400)), 1_000_000),
+                seeds.stream("network"),
+                (_, _) -> {});
         log = new Log(scheduler);
         judge = new Judge(log, scheduler, hosts);
         root = Seed.generate(random);
@@ -89,7 +93,12 @@ final class StoryRun {
             var run = new StoryRun(seed, scratch.resolve("run"));
             run.newMachine("director").launch().start(() -> run.direct(steps));
             for (Throwable thrown : run.scheduler.run()) {
-                run.log.check(Judge.Rule.RUNS, false, "a task", "threw " + thrown + " at " + Arrays.stream(thrown.getStackTrace()).limit(4).toList());
+                run.log.check(
+                        Judge.Rule.RUNS,
+                        false,
+                        "a task",
+                        "threw " + thrown + " at "
+                                + Arrays.stream(thrown.getStackTrace()).limit(4).toList());
             }
             return run.log;
         }
@@ -114,29 +123,49 @@ final class StoryRun {
     }
 
     private void setUp() throws IOException {
-        List<LyingHost.Lie> lies = random.nextInt(5) > 0 ? List.of() : random.ints(random.nextInt(1, 4), 0, LyingHost.Lie.values().length).mapToObj(i -> LyingHost.Lie.values()[i]).toList();
-        for (SeatKey key : SeatKey.found("test", root, random.nextInt(10) == 0 && lies.isEmpty() ? 2 : 3)) add(key, hosts.isEmpty() ? lies : List.of());
+        List<LyingHost.Lie> lies = random.nextInt(5) > 0
+                ? List.of()
+                : random.ints(random.nextInt(1, 4), 0, LyingHost.Lie.values().length)
+                        .mapToObj(i -> LyingHost.Lie.values()[i])
+                        .toList();
+        for (SeatKey key : SeatKey.found("test", root, random.nextInt(10) == 0 && lies.isEmpty() ? 2 : 3))
+            add(key, hosts.isEmpty() ? lies : List.of());
         hosts.forEach(host -> host.start(network, true));
-        for (int i = 0; i < 3; i++) clients.add(new Client(newMachine("client " + i), network, hosts.getFirst().key.view(), i == 0, judge, log, scheduler));
+        for (int i = 0; i < 3; i++)
+            clients.add(new Client(
+                    newMachine("client " + i), network, hosts.getFirst().key.view(), i == 0, judge, log, scheduler));
         var _ = network.partition((from, to) -> cuts(from, to) || cuts(to, from));
-        for (int left = 100; left > 0 && !hosts.stream().allMatch(HostMachine::serves); left--) Futures.sleep(AUDIT_PERIOD);
+        for (int left = 100; left > 0 && !hosts.stream().allMatch(HostMachine::serves); left--)
+            Futures.sleep(AUDIT_PERIOD);
         for (HostMachine host : hosts) host.snapshot = host.machine.disk().image();
         log.note("", hosts.size() + " hosts, of which the first tells " + lies);
     }
 
     private void take(Step step) throws IOException {
         switch (step) {
-            case Step.Write(int client, int count) -> client(client).write(Stream.generate(() -> SampleRecords.record(records++)).limit(count).toList());
-            case Step.Delete(int client, int record) -> client(client).write(List.of(SampleRecords.tombstone(record % (records + 1))));
+            case Step.Write(int client, int count) ->
+                client(client)
+                        .write(Stream.generate(() -> SampleRecords.record(records++))
+                                .limit(count)
+                                .toList());
+            case Step.Delete(int client, int record) ->
+                client(client).write(List.of(SampleRecords.tombstone(record % (records + 1))));
             case Step.RaiseFloor(int client) -> client(client).write(List.of(SampleRecords.floor(++floor)));
-            case Step.WriteChunks(int client, int machine) -> client(client).writeChunks(records++, 3, host(machine).key.address());
-            case Step.Read(int client, boolean scan) -> { var _ = client(client).read(scan); }
+            case Step.WriteChunks(int client, int machine) ->
+                client(client).writeChunks(records++, 3, host(machine).key.address());
+            case Step.Read(int client, boolean scan) -> {
+                var _ = client(client).read(scan);
+            }
             case Step.Stop(int machine, Step.Disk disk) -> stop(host(machine), disk);
             case Step.Start(int machine) -> host(machine).start(network, false);
-            case Step.Crash(int machine, int writes) -> host(machine).machine.disk().crashAfter(writes);
-            case Step.Snapshot(int machine) -> host(machine).snapshot = host(machine).machine.disk().image();
-            case Step.Pause(int machine, boolean paused) -> host(machine).machine.setPaused(paused);
-            case Step.FillDisk(int machine, boolean full) -> host(machine).machine.disk().setFreeSpace(full ? 0 : SimDisk.PLENTY);
+            case Step.Crash(int machine, int writes) ->
+                host(machine).machine.disk().crashAfter(writes);
+            case Step.Snapshot(int machine) ->
+                host(machine).snapshot = host(machine).machine.disk().image();
+            case Step.Pause(int machine, boolean paused) ->
+                host(machine).machine.setPaused(paused);
+            case Step.FillDisk(int machine, boolean full) ->
+                host(machine).machine.disk().setFreeSpace(full ? 0 : SimDisk.PLENTY);
             case Step.CutHost(int machine, int mask) -> host(machine).cut = mask;
             case Step.CutClient(int client, int mask) -> client(client).cut = mask;
             case Step.Replace(int seat, boolean drain, boolean spare) -> {
@@ -158,7 +187,11 @@ final class StoryRun {
     }
 
     private boolean mayAddMachine() {
-        return hosts.size() < MAX_MACHINES && hosts.size() > 2 && (hosts.getFirst().key.view().runs().size() > 2 || hosts.size() > 3 || hosts.get(2).serves());
+        return hosts.size() < MAX_MACHINES
+                && hosts.size() > 2
+                && (hosts.getFirst().key.view().runs().size() > 2
+                        || hosts.size() > 3
+                        || hosts.get(2).serves());
     }
 
     private void stop(HostMachine host, Step.Disk disk) throws IOException {
@@ -174,14 +207,16 @@ final class StoryRun {
         if (disk == Step.Disk.INTACT || disk == Step.Disk.POWER_CUT) return;
         judge.onDiskLost();
         host.blank = disk != Step.Disk.OLD || host.snapshot.files().isEmpty() || host.blank;
-        host.old = disk != Step.Disk.EMPTY && !(disk == Step.Disk.OLD && host.snapshot.files().isEmpty());
+        host.old = disk != Step.Disk.EMPTY
+                && !(disk == Step.Disk.OLD && host.snapshot.files().isEmpty());
     }
 
     /** Not in the header, where it can pass for another version's file, which is left for a person. */
     private void flipABit(Path file) throws IOException {
         if (Files.notExists(file)) return;
         byte[] bytes = Files.readAllBytes(file);
-        int[] used = IntStream.range(100, bytes.length).filter(at -> bytes[at] != 0).toArray();
+        int[] used =
+                IntStream.range(100, bytes.length).filter(at -> bytes[at] != 0).toArray();
         bytes[used[random.nextInt(used.length)]] ^= (byte) (1 << random.nextInt(Byte.SIZE));
         Files.write(file, bytes);
     }
@@ -197,7 +232,15 @@ final class StoryRun {
     private void twin(HostMachine of, boolean fromSnapshot) throws IOException {
         HostMachine twin = add(of.key, of.lies);
         var files = new TreeMap<Path, byte[]>();
-        if (fromSnapshot) of.snapshot.files().forEach((file, bytes) -> files.put(twin.machine.disk().folder().resolve(of.machine.disk().folder().relativize(file)), bytes));
+        if (fromSnapshot)
+            of.snapshot
+                    .files()
+                    .forEach((file, bytes) -> files.put(
+                            twin.machine
+                                    .disk()
+                                    .folder()
+                                    .resolve(of.machine.disk().folder().relativize(file)),
+                            bytes));
         twin.machine.disk().restore(new SimDisk.Image(files));
         twin.blank = true;
         twin.start(network, false);
@@ -223,11 +266,24 @@ final class StoryRun {
             host.machine.setWallClockError(Duration.ZERO);
             if (!holders.contains(host)) host.machine.kill();
         }
-        List<HostMachine> honest = holders.stream().filter(HostMachine::isHonest).toList();
+        List<HostMachine> honest =
+                holders.stream().filter(HostMachine::isHonest).toList();
         BooleanSupplier allServe = () -> honest.stream().allMatch(HostMachine::serves);
-        boolean mustReopen = holders.stream().filter(host -> host.blank).count() <= 1 && !judge.hadDoubleFault() && honest.equals(holders);
+        boolean mustReopen = holders.stream().filter(host -> host.blank).count() <= 1
+                && !judge.hadDoubleFault()
+                && honest.equals(holders);
+        // A host may serve in its own view, and have yet to hear of a twin's run.
+        await(Duration.ofMinutes(1), () -> false);
         await(RECOVERY, allServe);
-        if (mustReopen) log.check(Judge.Rule.REOPENS, allServe.getAsBoolean(), "the group", "stays closed: " + holders.stream().map(host -> host.standing().map(Standing::state)).toList());
+        if (mustReopen)
+            log.check(
+                    Judge.Rule.REOPENS,
+                    allServe.getAsBoolean(),
+                    "the group",
+                    "stays closed: "
+                            + holders.stream()
+                                    .map(host -> host.standing().map(Standing::state))
+                                    .toList());
         if (!honest.equals(holders) && !allServe.getAsBoolean()) {
             log.count("counted apart: a liar kept the others from catching up");
             return;
@@ -244,9 +300,17 @@ final class StoryRun {
     private void acceptLoss() throws IOException {
         log.count("losses that the operator had to accept");
         judge.onLossAccepted();
-        var client = new GroupClient(network.join((SimProcess) Platform.current(), new Address(Bytes.random(random, Id.SIZE))), new SampleRecords(), seatings(), List.of());
+        var client = new GroupClient(
+                network.join((SimProcess) Platform.current(), new Address(Bytes.random(random, Id.SIZE))),
+                new SampleRecords(),
+                seatings(),
+                List.of());
         Operator.Opening opening = new Operator(client, Warrant.sign(root, Entry.NEVER)).acceptLoss(RECOVERY);
-        log.check(Judge.Rule.REOPENS, opening == Operator.Opening.OPEN, "the group", "is " + opening + " after its loss was accepted");
+        log.check(
+                Judge.Rule.REOPENS,
+                opening == Operator.Opening.OPEN,
+                "the group",
+                "is " + opening + " after its loss was accepted");
     }
 
     private void checkDisks(List<HostMachine> honest, boolean noLiar) throws IOException {
@@ -256,27 +320,37 @@ final class StoryRun {
                 try {
                     return running.read(disk -> {
                         var all = new ArrayList<Holding>();
-                        for (int number = -1; number <= records; number++) all.add(disk.holding(SampleRecords.id(number)));
+                        for (int number = -1; number <= records; number++)
+                            all.add(disk.holding(SampleRecords.id(number)));
                         return all;
                     });
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
             });
-            contents.add(held.stream().map(it -> it.version() + "/" + it.chunks()).toList());
+            contents.add(
+                    held.stream().map(it -> it.version() + "/" + it.chunks()).toList());
             var warnings = new ArrayList<>(host.ask(StoreHost::status).warnings());
             warnings.removeAll(List.of(HostStatus.Warning.DAMAGE, HostStatus.Warning.VACANT_SEAT));
-            if (noLiar) log.check(Judge.Rule.CONVERGES, warnings.isEmpty(), host.machine.name(), "still warns: " + warnings);
+            if (noLiar)
+                log.check(Judge.Rule.CONVERGES, warnings.isEmpty(), host.machine.name(), "still warns: " + warnings);
             checkErased(host, held);
         }
         if (noLiar) log.check(Judge.Rule.CONVERGES, contents.size() == 1, "the hosts", "differ: " + contents);
     }
 
     private void checkErased(HostMachine host, List<Holding> held) throws IOException {
-        String text = host.machine.disk().image().files().values().stream().map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)).collect(Collectors.joining());
+        String text = host.machine.disk().image().files().values().stream()
+                .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+                .collect(Collectors.joining());
         for (Holding each : held) {
             long number = each.id().revealPrefix();
-            if (each.isDeleted() || each.isAbsent()) log.check(Judge.Rule.ERASED, !text.contains("record " + number + "."), host.machine.name(), "still has the text of record " + number);
+            if (each.isDeleted() || each.isAbsent())
+                log.check(
+                        Judge.Rule.ERASED,
+                        !text.contains("record " + number + "."),
+                        host.machine.name(),
+                        "still has the text of record " + number);
         }
     }
 
@@ -288,7 +362,12 @@ final class StoryRun {
 
     /** For each seat, the last machine with the key that the root key has signed into it. */
     private List<HostMachine> holders() {
-        return seatings().hosts().stream().map(address -> hosts.reversed().stream().filter(host -> host.key.address().equals(address)).findFirst().orElseThrow()).toList();
+        return seatings().hosts().stream()
+                .map(address -> hosts.reversed().stream()
+                        .filter(host -> host.key.address().equals(address))
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
     }
 
     private View seatings() {

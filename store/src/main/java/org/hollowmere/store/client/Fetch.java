@@ -51,7 +51,7 @@ final class Fetch {
     private final Map<RecordId, Entry> had = new LinkedHashMap<>();
     private final Map<Address, Refusal> failures = new LinkedHashMap<>();
 
-    /** Hosts that have listed what they did not have. It may have expired just then, or they may list junk for ever. */
+    /** Hosts that have listed what they did not have. A floor that is later in their log may just have erased it, or they may list junk for ever. */
     private final Set<Address> emptyHanded = new HashSet<>();
 
     Fetch(
@@ -91,7 +91,9 @@ final class Fetch {
                                 .orElse(listing.next())));
         Quorum answered = listings.quorum().withoutEmptyDisks();
         boolean more = missing.keySet().stream()
-                .anyMatch(host -> !isDone(host) && !failures.containsKey(host) && !emptyHanded.contains(host));
+                .anyMatch(host -> !isDone(host)
+                        && !failures.containsKey(host)
+                        && !(emptyHanded.contains(host) && listsMore(host)));
         Quorum complete = answered.without(host -> isDone(host)
                 ? Optional.empty()
                 : Optional.of(failures.getOrDefault(host, Refusal.of(Refusal.Reason.UNREACHABLE))));
@@ -206,8 +208,11 @@ final class Fetch {
     }
 
     private boolean isDone(Address host) {
-        return missingAt(host).isEmpty()
-                && !requireNonNull(listings.values().get(host)).more();
+        return missingAt(host).isEmpty() && !emptyHanded.contains(host) && !listsMore(host);
+    }
+
+    private boolean listsMore(Address host) {
+        return requireNonNull(listings.values().get(host)).more();
     }
 
     private Map<RecordId, Listed> missingAt(Address host) {

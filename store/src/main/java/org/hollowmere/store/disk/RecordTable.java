@@ -2,6 +2,8 @@ package org.hollowmere.store.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Place;
 import org.hollowmere.store.protocol.Range;
@@ -43,7 +46,8 @@ final class RecordTable implements Holdings, Closeable {
             "CREATE INDEX by_box_and_id ON records (box, id)",
             "CREATE INDEX floors ON records (box, floor) WHERE floor IS NOT NULL",
             "CREATE INDEX bulk ON records (id) WHERE all_chunks > 0",
-            "CREATE TABLE chunks (id BLOB PRIMARY KEY, count INTEGER NOT NULL, bytes INTEGER NOT NULL, keep_until INTEGER NOT NULL)",
+            "CREATE TABLE chunks (id BLOB PRIMARY KEY, count INTEGER NOT NULL, bytes INTEGER NOT NULL, keep_until INTEGER NOT NULL,"
+                    + " checksum INTEGER NOT NULL)",
             "CREATE TABLE label (only INTEGER PRIMARY KEY, bytes BLOB NOT NULL)");
 
     /** What a change to one row may add to the journal, besides the row: a page of each index. */
@@ -55,6 +59,16 @@ final class RecordTable implements Holdings, Closeable {
     /** How many of a record's chunks are in its file. An unfinished upload is kept until that day. */
     record Progress(int count, long bytes, int keepUntil) {
         static final Progress NONE = new Progress(0, 0, 0);
+
+        static Progress read(ResultSet row) throws SQLException, Malformed {
+            var progress = new Progress(row.getInt(1), row.getLong(2), row.getInt(3));
+            if (progress.checksum() != row.getLong(4)) throw new Malformed("a count of chunks is wrong");
+            return progress;
+        }
+
+        long checksum() {
+            return Row.crc(new WireWriter().u32(count).i64(bytes).u32(keepUntil).toBytes());
+        }
     }
 
     record Keyed(Range.Key key, Listed line) {}
@@ -158,20 +172,19 @@ final class RecordTable implements Holdings, Closeable {
         Chunks chunks = entry.chunks();
         long length = count == 0 ? 0 : (long) (count - 1) * chunks.length(0) + chunks.length(count - 1);
         count(entry.account(), 0, length - progress(entry.id()).bytes);
+        var progress = new Progress(count, length, count == chunks.count() ? Entry.NEVER : keepUntil);
         database.update(
-                "REPLACE INTO chunks VALUES (?, ?, ?, ?)",
+                "REPLACE INTO chunks VALUES (?, ?, ?, ?, ?)",
                 entry.id(),
                 count,
                 length,
-                count == chunks.count() ? Entry.NEVER : keepUntil);
+                progress.keepUntil,
+                progress.checksum());
         if (keepUntil == 0) unwantedFiles.add(entry.id());
     }
 
     Progress progress(RecordId id) throws IOException {
-        return database.first(
-                        "SELECT count, bytes, keep_until FROM chunks WHERE id = ?",
-                        row -> new Progress(Math.max(0, row.getInt(1)), row.getLong(2), Math.max(0, row.getInt(3))),
-                        id)
+        return database.first("SELECT count, bytes, keep_until, checksum FROM chunks WHERE id = ?", Progress::read, id)
                 .orElse(Progress.NONE);
     }
 
@@ -185,8 +198,13 @@ final class RecordTable implements Holdings, Closeable {
                 .orElseThrow(() -> new Database.Damaged("an index names the wrong row")));
     }
 
+    /** A few, with their counts of chunks checked too. */
     List<Row> rowsAfter(long after) throws IOException {
-        return rows("position > ? ORDER BY position LIMIT ?", after, ROWS_AT_ONCE);
+        List<Row> rows = rows("position > ? ORDER BY position LIMIT ?", after, ROWS_AT_ONCE);
+        for (Row row : rows) {
+            var _ = progress(row);
+        }
+        return rows;
     }
 
     /** Unchecked. */

@@ -183,7 +183,7 @@ final class Copier implements AutoCloseable {
         for (Optional<Range.Key> at = Optional.of(range.after()); at.isPresent(); ) {
             Response.RangeListing page =
                     peer.ask(new Request.ListRange(at.get(), range.upTo()), Response.RangeListing.class);
-            fetch(page.lines());
+            var _ = fetch(page.lines());
             at = page.next();
         }
     }
@@ -198,16 +198,18 @@ final class Copier implements AutoCloseable {
                 copied = Place.START;
                 throw new IOException("it has opened its disk anew");
             }
-            fetch(page.lines());
+            boolean hadAll = fetch(page.lines());
             // A listing is good only for the disk that then gave the records, so an answer from another asks for it
             // again.
             if (!peer.isSameRunAs(standing)) throw new IOException("it has restarted");
             copied = page.next();
-            if (!page.more()) return standing;
+            if (!page.more() && hadAll) return standing;
         }
     }
 
-    private void fetch(List<Listed> lines) throws IOException {
+    /** False if the peer has erased one of them since. If a floor did that, it is later in the log. */
+    private boolean fetch(List<Listed> lines) throws IOException {
+        boolean hadAll = true;
         var wanted =
                 new ArrayDeque<>(reads.lacking(lines).stream().map(Listed::id).toList());
         int perRequest = Math.min(Entry.MAX_BATCH, Math.ceilDiv(wanted.size(), WINDOW));
@@ -229,15 +231,17 @@ final class Copier implements AutoCloseable {
                 records.addAll(given);
                 wanted.addAll(ids.subList(given.size(), ids.size()));
             }
+            hadAll &= !records.removeIf(bytes -> bytes.length == 0);
             store(records);
         }
+        return hadAll;
     }
 
     private void store(List<byte[]> records) throws IOException {
         var offers = new ArrayList<Writer.Offer>();
         Today today = host.network.today();
         for (byte[] bytes : records) {
-            if (bytes.length == 0) continue; // It has expired there, or is below a floor.
+
             try {
                 Entry entry = host.policy.verify(bytes);
                 // While catching up, the policy may lack the records by which it decides.

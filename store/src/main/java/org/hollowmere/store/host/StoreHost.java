@@ -202,6 +202,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                 seatChanged.await(wait);
                 try {
                     advance(parts.network());
+                    clocksDiffer = !parts.network().today().clocksAgree();
                     wait = timeouts.straggler();
                 } catch (IOException e) {
                     LOG.debug("Cannot take the seat yet: {}", e.getMessage());
@@ -289,7 +290,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                     }
                     hasReadChunks = true;
                     failing = false;
-                    if (transport != null) clocksDiffer = !transport.today().clocksAgree();
+
                     if (transport != null) expire();
                     wait = EXPIRY_PERIOD;
                 } catch (IOException e) {

@@ -373,7 +373,7 @@ public final class Database implements Closeable {
             // The commit stands, and the next one tries again.
             if (erasureFailed || !hasDeletedRows) return;
             erasureFailed = true;
-            LoggerFactory.getLogger("newsroom")
+            LoggerFactory.getLogger("store")
                     .warn("Copies of deleted records may still be on the disk: {}", e.getMessage());
         }
     }

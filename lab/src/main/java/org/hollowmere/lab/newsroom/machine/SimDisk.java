@@ -134,7 +134,8 @@ public final class SimDisk {
         @Override
         public void force(FileChannel channel, Path file) throws IOException {
             boolean grows = channel.size() > syncedLengths.getOrDefault(file, 0L);
- if (!admits(true) && grows) throw new IOException("No space left on device"); syncedLengths.put(file, channel.size());
+            if (!admits(true) && grows) throw new IOException("No space left on device");
+            syncedLengths.put(file, channel.size());
         }
 
         @Override

@@ -54,7 +54,9 @@ public final class SimNetwork {
     }
 
     /** If two running processes have one address, each stream reaches either. */
- public void listen(SimProcess process, Address address, RpcTransport.Service service) { listeners.computeIfAbsent(address, _ -> new ArrayList<>()).add(new Listener(process, service)); }
+    public void listen(SimProcess process, Address address, RpcTransport.Service service) {
+        listeners.computeIfAbsent(address, _ -> new ArrayList<>()).add(new Listener(process, service));
+    }
 
     /** Loses what one machine sends to another if {@code cuts} says so, until the returned action is run. */
     public Runnable partition(BiPredicate<SimMachine, SimMachine> cuts) {
@@ -63,11 +65,13 @@ public final class SimNetwork {
     }
 
     private @Nullable Listener find(Address address) {
- List<Listener> running = listeners.getOrDefault(address, List.of()).stream().filter(each -> each.process.isAlive()).toList();
- return running.isEmpty() ? null : running.get(running.size() == 1 ? 0 : random.nextInt(running.size()));
- }
+        List<Listener> running = listeners.getOrDefault(address, List.of()).stream()
+                .filter(each -> each.process.isAlive())
+                .toList();
+        return running.isEmpty() ? null : running.get(running.size() == 1 ? 0 : random.nextInt(running.size()));
+    }
 
- private boolean isCut(SimProcess from, SimProcess to) {
+    private boolean isCut(SimProcess from, SimProcess to) {
         return partitions.stream().anyMatch(cuts -> cuts.test(from.machine(), to.machine()));
     }
 

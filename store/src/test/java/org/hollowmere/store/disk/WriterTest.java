@@ -1,0 +1,124 @@
+package org.hollowmere.store.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.wire.Encoding;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Group commit, space, and chunks. */
+class WriterTest {
+    @TempDir
+    private Path folder;
+
+    @Test
+    void writesThatArriveDuringACommitShareTheNext() throws Exception {
+        var recordsAtEachReceipt = new CopyOnWriteArrayList<Long>();
+        var policy = new SampleRecords() {
+            @Override
+            public void onStored(Entry entry, Holdings holdings) {
+                recordsAtEachReceipt.add(holdings.bytes() / entry.size());
+            }
+        };
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, policy)) {
+            disk.shelf.open(true);
+            List<Thread> writers = LongStream.range(0, 8)
+                    .mapToObj(n -> Thread.ofPlatform().unstarted(() -> store(disk, SampleRecords.record(n))))
+                    .toList();
+            synchronized (disk.shelf) {
+                writers.forEach(Thread::start);
+                Polling.await(
+                        "the writers",
+                        () -> writers.stream()
+                                .allMatch(it -> it.getState() == Thread.State.BLOCKED
+                                        && it.getStackTrace()[0].getMethodName().equals("use")));
+            }
+            for (Thread writer : writers) writer.join();
+        }
+        assertThat(recordsAtEachReceipt).hasSize(8).containsOnly(8L);
+    }
+
+    @Test
+    void aFullDiskRefusesRecordsAndStillTakesDeletions() throws Exception {
+        var reserve = new AtomicLong();
+        var policy = new SampleRecords() {
+            @Override
+            public long diskReserve() {
+                return reserve.get();
+            }
+        };
+        try (var disk = SampleDisk.open(folder)) {
+            disk.add(SampleRecords.record(1), SampleRecords.record(2), SampleRecords.withChunks(3, 1));
+        }
+        reserve.set(Long.MAX_VALUE / 2);
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, policy)) {
+            disk.shelf.open(true);
+            Optional<Refusal> full = Optional.of(Refusal.of(Refusal.Reason.DISK_FULL));
+            assertThat(store(disk, SampleRecords.record(4)).refusal()).isEqualTo(full);
+            assertThat(disk.addChunk(3, 0).refusal()).isEqualTo(full);
+            assertThat(store(disk, SampleRecords.record(1)).refusal()).isEmpty();
+            assertThat(disk.add(SampleRecords.tombstone(2), SampleRecords.floor(1)))
+                    .isTrue();
+        }
+        assertThat(Shelf.fileIn(folder)).content(StandardCharsets.ISO_8859_1).doesNotContain("record 1.", "record 2.");
+    }
+
+    @Test
+    void aRecordThatComesAfterItsTombstoneOrFloorIsNotStored() throws Exception {
+        try (var disk = SampleDisk.open(folder)) {
+            disk.add(SampleRecords.floor(1), SampleRecords.tombstone(2));
+            for (long number : List.of(1L, 2L)) {
+                assertThat(store(disk, SampleRecords.record(number)).isDeleted())
+                        .isTrue();
+                assertThat(disk.has(SampleRecords.record(number))).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void onlyAnUploadThatWasNeverWholeIsAbandoned() throws Exception {
+        try (var disk = SampleDisk.open(folder)) {
+            disk.add(SampleRecords.withChunks(1, 3), SampleRecords.withChunks(2, 3));
+            for (int i = 0; i < 3; i++) disk.addChunk(1, i);
+            disk.addChunk(2, 0);
+            Path file = folder.resolve("chunks").resolve(Encoding.hex(SampleRecords.id(1)));
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[SampleRecords.CHUNK] ^= 1;
+            Files.write(file, bytes);
+            disk.upkeep.checkChunks();
+            disk.expire(SampleDisk.DAY + Bulk.ABANDONED_AFTER_DAYS);
+
+            assertThat(disk.reads.check(List.of(SampleRecords.id(1), SampleRecords.id(2))))
+                    .map(Holding::chunks)
+                    .containsExactly(1, 0);
+            assertThat(disk.addChunk(1, 1).whole())
+                    .as("the chunk after the damaged one is taken back")
+                    .isTrue();
+        }
+    }
+
+    private static Holding store(SampleDisk disk, Entry entry) {
+        try {
+            return disk.writer
+                    .store(List.of(new Writer.Offer(entry, Policy.Admission.GRANTED)))
+                    .getFirst();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
