@@ -3,13 +3,17 @@ package org.hollowmere.store.disk;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
@@ -46,7 +50,7 @@ public final class Writer {
     private final Shelf shelf;
     private final Runnable onChange;
     private final Queue<Job> waiting = new ConcurrentLinkedQueue<>();
-    private volatile boolean failing;
+    private volatile OptionalLong failedAt = OptionalLong.empty();
 
     public Writer(Shelf shelf, Runnable onChange) {
         this.shelf = shelf;
@@ -68,9 +72,9 @@ public final class Writer {
         }
     }
 
-    /** Whether the last commit failed. */
+    /** Whether a commit has failed within the last minute. */
     public boolean isFailing() {
-        return failing;
+        return failedAt.stream().anyMatch(at -> !Futures.hasPassed(Duration.ofMinutes(1), at));
     }
 
     /** Finishes what a crash has interrupted. */
@@ -96,8 +100,8 @@ public final class Writer {
             for (Job job : batch)
                 job.result = Holding.absent(job.offer.entry.id()).refusing(refusal);
             if (e instanceof Database.Damaged || e instanceof RuntimeException) throw e;
-            if (!failing) LOG.warn("Cannot store mail: {}", e.getMessage());
-            failing = true;
+            if (!isFailing()) LOG.warn("Cannot store mail: {}", e.getMessage());
+            failedAt = OptionalLong.of(Platform.current().nanoTime());
             return;
         }
         for (int i = 0; i < batch.size(); i++) batch.get(i).result = results.get(i);
@@ -106,7 +110,7 @@ public final class Writer {
                 .map(job -> job.offer.entry)
                 .toList();
         if (stored.isEmpty()) return;
-        failing = false;
+
         onChange.run();
         for (Entry entry : stored) shelf.policy().onStored(entry, table);
         for (Entry entry : stored) {

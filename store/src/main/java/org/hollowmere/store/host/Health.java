@@ -9,13 +9,12 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.store.rpc.Timeouts;
 
 /** What a host's operator should know of its place in the group. */
 final class Health {
     private Health() {}
 
-    static Set<HostStatus.Warning> of(Address self, Standing own, Collection<Copier> copiers, Timeouts timeouts) {
+    static Set<HostStatus.Warning> of(Address self, Standing own, Collection<Copier> copiers) {
         var warnings = EnumSet.noneOf(HostStatus.Warning.class);
         List<Peer> seated = copiers.stream()
                 .map(Copier::peer)
@@ -45,9 +44,7 @@ final class Health {
                                 : drained ? HostStatus.Warning.DRAINED : HostStatus.Warning.REPLACED);
             }
         }
-        if (seated.stream()
-                .anyMatch(peer -> peer.silence().compareTo(timeouts.response().multipliedBy(2)) > 0))
-            warnings.add(HostStatus.Warning.SILENT_PEER);
+        if (seated.stream().anyMatch(Peer::isSilent)) warnings.add(HostStatus.Warning.SILENT_PEER);
         if (copiers.stream().anyMatch(Copier::lacksRoom)) warnings.add(HostStatus.Warning.NO_ROOM_TO_COPY);
         return warnings;
     }

@@ -1,7 +1,6 @@
 package org.hollowmere.store.host;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,8 +70,8 @@ final class Peer implements AutoCloseable {
                 .equals(earlier.view().runOf(address));
     }
 
-    Duration silence() {
-        return Futures.since(heardAt);
+    boolean isSilent() {
+        return Futures.hasPassed(host.network().timeouts().response(), heardAt);
     }
 
     /** Copies ignore the policy's quotas, or a host could not catch up with records that others have confirmed. */

@@ -102,12 +102,13 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         return address;
     }
 
+    /** A former holder is waited for only while it answers. */
     public Standing standing() {
         return seat.standing(
                 copiers.entrySet().stream()
                         .allMatch(each -> each.getValue().hasAllChunks()
                                 || (each.getKey().theirs.isEmpty()
-                                        && each.getValue().peer().standing().isEmpty())),
+                                        && each.getValue().peer().isSilent())),
                 shelf.percentFull());
     }
 
@@ -119,11 +120,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
     /** It waits for the disk. */
     public HostStatus status() {
         Standing standing = standing();
-        Set<HostStatus.Warning> warnings = Health.of(
-                address,
-                standing,
-                copiers.values(),
-                Optional.ofNullable(network).map(RpcTransport::timeouts).orElse(Timeouts.DEFAULT));
+        Set<HostStatus.Warning> warnings = Health.of(address, standing, copiers.values());
         if (duplicated) warnings.add(HostStatus.Warning.TWIN);
         if (failing || writer.isFailing()) warnings.add(HostStatus.Warning.FAILING);
         if (clocksDiffer) warnings.add(HostStatus.Warning.CLOCKS_DIFFER);

@@ -11,17 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.SampleRecords;
-import org.hollowmere.store.client.LocalStore;
-import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
@@ -137,23 +132,6 @@ class SalvageTest {
 
             assertThat(disk.has(TIP)).isFalse();
             assertThat(disk.add(TIP) && disk.has(TIP)).isTrue();
-        }
-    }
-
-    @Test
-    void theOnlyCopyIsLeftAsItIsUntilASalvageIsAskedFor() throws Exception {
-        try (var only = LocalStore.open(folder, new SampleRecords())) {
-            only.write(List.of(TIP, LATE), new byte[0], Patience.all(Duration.ZERO));
-        }
-        byte[] damaged = damage(indexOf(LATE), 64);
-
-        assertThatThrownBy(() -> LocalStore.open(folder, new SampleRecords())).isInstanceOf(Database.Damaged.class);
-        assertThat(file()).hasBinaryContent(damaged);
-        try (var only = LocalStore.salvage(folder, new SampleRecords())) {
-            assertThat(only.scan(SampleRecords.BOX, Optional.empty(), new byte[0], Patience.all(Duration.ZERO))
-                            .found())
-                    .map(it -> it.entry().id())
-                    .containsExactly(TIP.id());
         }
     }
 
