@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.node.problem.Problem;
