@@ -1,4 +1,4 @@
-"""One host runs an altered program, which keeps all that it is sent, and tells the lies of the lab's `HostileHost`."""
+"""One host runs an altered program, which keeps all that it is sent, and tells the lies of the lab's `LyingHost`."""
 
 import functools
 

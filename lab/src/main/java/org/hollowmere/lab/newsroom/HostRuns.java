@@ -1,34 +1,28 @@
 package org.hollowmere.lab.newsroom;
 
+import java.util.List;
+
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Which hosts were running at one moment.
+ * Which hosts were serving at one moment.
  *
- * @param starts how often each had been started
- * @param roster the number of the oldest that any of them had
+ * @param starts how often each of them had been started
+ * @param gone those that had been switched off for good
  */
-record HostRuns(Map<SimHost, Integer> starts, int roster) {
+record HostRuns(Map<SimHost, Integer> starts, List<SimHost> gone) {
     static HostRuns of(World world) {
-        return new HostRuns(
-                world.hosts.stream().collect(Collectors.toMap(host -> host, host -> host.starts)),
-                world.hosts.stream().mapToInt(SimHost::rosterNumber).min().orElse(0));
+        return new HostRuns(world.hosts.stream().filter(SimHost::serves).collect(Collectors.toMap(host -> host, host -> host.starts)),
+                world.everyHost.stream().filter(host -> !world.hosts.contains(host)).toList());
     }
 
-    /**
-     * Whether two hosts have since been restarted, added or removed, as far as a reader can tell. A hostile one may claim a
-     * restart.
-     */
+    /** Whether the holders of two seats have since been restarted or replaced. A hostile one may claim a restart. */
     boolean twoHaveHadABreak(World world) {
-        Set<SimHost> unbroken = world.honestHosts().stream()
-                .filter(host -> starts.getOrDefault(host, -1) == host.starts
-                        && host.key.roster().terms().number() <= roster)
-                .collect(Collectors.toSet());
-        long broken = world.everyHost.stream()
-                .filter(host -> !unbroken.contains(host) && host.removedBy > roster)
-                .count();
-        return broken >= 2;
+        return world.everyHost.stream()
+                .filter(host -> !gone.contains(host) && (!host.isHonest() || starts.getOrDefault(host, -1) != host.starts))
+                .map(host -> host.key.view().runOf(host.key.address()).orElseThrow().seating().seat())
+                .distinct().count() >= 2;
     }
 }

@@ -37,7 +37,7 @@ final class Judge {
             "has been out of date|journalists is ready|not in the newsroom’s roster|have not been shown");
 
     private static final Pattern WAITS_FOR_A_HOST = Pattern.compile(
-            "cannot yet tell whether they are up to date|No server can check|Not all of the newsroom’s servers");
+            "cannot yet tell whether they are up to date|No server can check|Not all of the newsroom’s servers|Too few hosts have caught up|have no list");
 
     /** Warnings that stay true after the faults have ended. */
     private static final Pattern LASTING = Pattern.compile(
@@ -46,9 +46,9 @@ final class Judge {
     /** What no reader can know. These are counted, and do not fail a seed. */
     private static final String DESTROYED = "counted apart: faults had destroyed the only honest copy";
 
-    private static final String REMOVAL_LOST = "counted apart: every host had lost a removal with its disk";
+    private static final String CLOSED = "counted apart: lost disks had closed the newsroom until a person acted";
 
-    private static final String UNKNOWN_HOST = "counted apart: only a host of a roster not yet seen had a copy";
+    private static final String UNKNOWN_HOST = "counted apart: only a host of a seating not yet seen had a copy";
 
     /** A letter as its reader sees it. A tip's author is empty. */
     record Shown(String text, String author) {
@@ -83,8 +83,7 @@ final class Judge {
         if (sentence.contains(MAY_HAVE_LOST)) person.warnedOfLossAt = world.scheduler.now();
         if (person instanceof SimSource source) {
             if (CAN_BE_LOST.matcher(sentence).find()) source.toldCountAt = world.scheduler.now();
-            HostRuns first = source.beforeFirstTip;
-            if (sentence.contains(MAY_HAVE_LOST) && first != null && source.hasHeardEveryHost) {
+            HostRuns first = world.founders; if (sentence.contains(MAY_HAVE_LOST) && first != null) {
                 String story = "is warned of a loss, though at most one host has had a break";
                 log.check(Rule.REASON, first.twoHaveHadABreak(world), source.name, story);
             }
@@ -138,13 +137,12 @@ final class Judge {
     void onFailure(Person person, String reason) {
         if (healed) log.check(Rule.RECOVERY, false, person.name, "fails after the faults have ended");
         if (world.untrustedHosts(person) > 0) return;
-        // Hosts that have all lost a removal with their disks wait for the removed host, until it is published again.
-        boolean removalLost = truth.diskLosses() > 0
-                && world.hosts.stream().allMatch(host -> host.rosterNumber() < world.administrator.lastChangeOfHosts());
+        // The operator is told of both, and must accept the loss, or publish the seating or the roster that they have lost.
+        boolean awaitsPerson = truth.diskLosses() > 0 && world.administrator.isNeeded();
         boolean dismissed = reason.contains("does not allow this") && world.administrator.hasDismissed(person.name);
         if (world.calm.hasLastedSince(person.startedAt) && !dismissed) {
             boolean expected = NOT_A_FAULT.matcher(reason).find();
-            if (removalLost && WAITS_FOR_A_HOST.matcher(reason).find()) log.count(REMOVAL_LOST);
+            if (awaitsPerson && WAITS_FOR_A_HOST.matcher(reason).find()) log.count(CLOSED);
             else log.check(Rule.RECOVERY, expected, person.name, "fails with no fault: " + reason);
         }
         if (reason.contains("None of the newsroom’s servers can be reached"))
@@ -170,7 +168,7 @@ final class Judge {
     void onTipSent(SimSource source, Mail tip, SourceSession.Sent sent, boolean warned) {
         tip.readers = sent.readers();
         tip.expires = sent.expires();
-        onConfirmed(source, tip, sent.copies());
+        onConfirmed(source, tip, sent.copies(), sent.describe().contains("on two disks") ? 2 : sent.copies());
         if (sent.describe().contains("could not be checked")) {
             log.check(Rule.READERS, source.takesRisks(), tip.author, "did not agree to send " + tip + " unchecked");
             tip.removedReaders = truth.readers(source).removed();
@@ -228,7 +226,7 @@ final class Judge {
                 : truth.readers(author).ready();
         if (warnings.stream().noneMatch(warning -> warning.contains("failed to store your own copy")))
             author.shown.add(reply);
-        if (copies > 0) onConfirmed(author, reply, copies);
+        if (copies > 0) onConfirmed(author, reply, copies, copies);
         else onFailure(author, "no receipt");
     }
 
@@ -334,12 +332,11 @@ final class Judge {
         }
     }
 
-    private void onConfirmed(Person author, Mail mail, int receipts) {
+    private void onConfirmed(Person author, Mail mail, int receipts, int disks) {
         mail.confirmedAt = world.scheduler.now();
         int lostMeanwhile = truth.diskLosses() - mail.earlierDiskLosses;
-        mail.goodReceipts = receipts - lostMeanwhile - world.untrustedHolders(author, mail);
-        int wanted = Math.min(2, world.administrator.roster().terms().hosts().size());
-        if (recovered) log.check(Rule.RECOVERY, receipts >= wanted, mail.author, "has one receipt for " + mail);
+        mail.goodReceipts = disks - lostMeanwhile - world.untrustedHolders(author, mail);
+        if (recovered) log.check(Rule.RECOVERY, receipts >= 2, mail.author, "has one receipt for " + mail);
         if (!truth.isOwed(mail)) return;
         int copies = truth.copies(mail);
         mail.hadTwoCopies = copies >= 2 || mail.goodReceipts >= 2;
@@ -431,15 +428,14 @@ final class Judge {
         else log.check(Rule.REASON, isTrue, person.name, "is wrongly told: " + sentence);
     }
 
-    /** The hosts that they asked may have lost, with a disk, the roster that names the one which knows better. */
+    /** The hosts that they asked may have lost, with a disk, the seating of the one which knows better. */
     private boolean hasMissedAHost(Person person) {
         return truth.diskLosses() > 0 && !world.hosts.stream().allMatch(host -> truth.shouldKnow(person, host));
     }
 
     private boolean mayHaveExpiredRoster(SimHost host) {
         var directory = host.contents().directory();
-        var roster = directory == null ? host.key.roster() : directory.roster();
-        return roster.terms().expires() <= world.day(Truth.CLOCK_TOLERANCE);
+        return directory != null && directory.roster().terms().expires() <= world.day(Truth.CLOCK_TOLERANCE);
     }
 
     private static boolean claimsAll(List<String> warnings) {

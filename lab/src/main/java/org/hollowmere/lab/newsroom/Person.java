@@ -105,9 +105,9 @@ abstract class Person {
         return Objects.requireNonNull(hosts);
     }
 
-    /** Whether the newest roster that their present command has seen names the host. */
+    /** Whether the newest view that their present command has seen names the host. */
     boolean knows(SimHost host) {
-        return hosts != null && hosts.addresses().contains(host.key.address());
+        return hosts != null && hosts.client().hosts().contains(host.key.address());
     }
 
     void told(String sentence) {

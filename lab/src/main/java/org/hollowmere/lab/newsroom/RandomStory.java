@@ -1,5 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.lab.faults.LyingHost;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,17 +37,17 @@ final class RandomStory {
 
     private Story story(long seed) {
         var line = new SimNetwork.Line(Duration.ofMillis(logUniform(20, 500)), logUniform(50_000, 2_000_000));
-        List<HostileHost.Lie> lies = oneIn(5) ? lies(seed) : List.of();
+        List<LyingHost.Lie> lies = oneIn(5) ? lies(seed) : List.of();
         int hosts = random.nextInt(2, 4);
         return new Story(seed, hosts, random.nextInt(1, 4), random.nextInt(1, 4), retention(), line, lies, steps());
     }
 
     /** Those about losses have their own draws, so that seeds from before there were any keep their steps. */
-    private List<HostileHost.Lie> lies(long seed) {
+    private List<LyingHost.Lie> lies(long seed) {
         var lies =
-                new ArrayList<>(some(List.copyOf(EnumSet.range(HostileHost.Lie.FIRST_ANSWER, HostileHost.Lie.DELAY))));
+                new ArrayList<>(some(List.copyOf(EnumSet.range(LyingHost.Lie.FIRST_ANSWER, LyingHost.Lie.DELAY))));
         RandomGenerator own = new SeededRandom(seed).stream("lies about losses");
-        for (HostileHost.Lie lie : List.of(HostileHost.Lie.FALSE_RESTART, HostileHost.Lie.FALSE_CONTINUITY)) {
+        for (LyingHost.Lie lie : EnumSet.range(LyingHost.Lie.FALSE_RESTART, LyingHost.Lie.ENDLESS_LISTING)) {
             if (own.nextInt(3) == 0) lies.add(lie);
         }
         return lies;
@@ -84,10 +86,10 @@ final class RandomStory {
                             new Step.RestoreDesk(journalist),
                             new Step.RestoreDesk(journalist)));
         }
-        // The oldest host is removed each time, so none of the first remains.
+        // The oldest host is replaced each time, so none of the first remains.
         if (oneIn(8)) insert(steps, Collections.nCopies(6, new Step.ChangeHosts(0)));
         if (oneIn(6)) insert(steps, spareFolder());
-        if (oneIn(6)) insert(steps, silentHostIsRemoved());
+        if (oneIn(6)) insert(steps, silentHostIsReplaced());
         return steps;
     }
 
@@ -99,7 +101,7 @@ final class RandomStory {
         return steps;
     }
 
-    private List<Step> silentHostIsRemoved() {
+    private List<Step> silentHostIsReplaced() {
         var steps = new ArrayList<Step>(List.of(new Step.Tip(anyone(), oneIn(3) ? fileBytes() : 0, 1, 0)));
         steps.addAll(silenceAndLoseADisk());
         steps.addAll(Collections.nCopies(random.nextInt(1, 4), new Step.ChangeHosts(0)));

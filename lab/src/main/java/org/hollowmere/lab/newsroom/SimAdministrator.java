@@ -1,5 +1,14 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.host.HostedStore;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import java.util.Optional;
+import org.hollowmere.newsroom.admin.RosterFile;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
+import java.util.TreeSet;
+
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
@@ -18,10 +27,6 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.newsroom.admin.RosterHistory;
-import org.hollowmere.newsroom.admin.Waiver;
-import org.hollowmere.newsroom.format.Changes;
-import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
@@ -36,21 +41,14 @@ final class SimAdministrator extends Person {
         void make(Administration folder) throws Problem, IOException;
     }
 
-    private final Map<String, Integer> dismissals = new TreeMap<>();
+    private final Set<String> dismissals = new TreeSet<>();
     private @Nullable Invitation invitation;
-    private @Nullable Roster roster;
-    private int lastChangeOfHosts;
+    private @Nullable RosterFile signed;
 
     /** The file {@code roster} of the spare folder. */
-    private @Nullable RosterHistory spare;
+    private @Nullable RosterFile spare;
 
-    /** The roster of the spare folder that the hosts were last found to have. */
-    private @Nullable Roster foreign;
-
-    private boolean spareWasUsed;
-    private boolean spareIsAhead;
-
-    /** The count of disk losses when a host's removal was signed. */
+    /** The count of disk losses when a host's replacement was signed. */
     private int diskLossesAtRemoval = -1;
 
     SimAdministrator(World world) {
@@ -64,12 +62,21 @@ final class SimAdministrator extends Person {
 
     /** The newest that has been signed. */
     Roster roster() {
-        return requireNonNull(roster);
+        return requireNonNull(signed).roster();
     }
 
-    /** The number of the roster that made it. */
-    int lastChangeOfHosts() {
-        return lastChangeOfHosts;
+    /** By the newest seatings that have been signed. */
+    List<Address> seated() {
+        return requireNonNull(signed).seats().hosts();
+    }
+
+    /** Whether the hosts have lost so much that they cannot open again by themselves. */
+    boolean isNeeded() {
+        List<Address> existing = world.hosts.stream().map(host -> host.key.address()).toList();
+        List<SimHost> honest = world.honestHosts();
+        return honest.stream().anyMatch(host -> host.says(HostStatus.Warning.CLOSED))
+                || honest.stream().noneMatch(host -> existing.containsAll(host.knownHosts()))
+                || honest.stream().allMatch(host -> host.contents().directory() == null);
     }
 
     boolean employs(String journalist) {
@@ -78,11 +85,10 @@ final class SimAdministrator extends Person {
     }
 
     boolean hasDismissed(String journalist) {
-        return dismissals.containsKey(journalist);
+        return dismissals.contains(journalist);
     }
 
-    /** The number of the first roster that leaves out each journalist who has been dismissed. */
-    Map<String, Integer> dismissals() {
+    Set<String> dismissals() {
         return dismissals;
     }
 
@@ -91,9 +97,7 @@ final class SimAdministrator extends Person {
             Story story = world.story;
             Administration folder = Administration.create(
                     machine.disk().folder(), "The Courier", story.hosts(), story.retentionDays(), today());
-            roster = folder.roster();
-            spare = folder.history();
-            invitation = new Invitation(roster.newsroom(), roster.terms().hosts(), List.of());
+            signed = spare = folder.file(); invitation = folder.file().invitation(List.of());
             for (int number = 1; number <= story.hosts(); number++) startHost(folder, number);
         });
     }
@@ -112,7 +116,7 @@ final class SimAdministrator extends Person {
         String who = World.pick(journalists, choice).name();
         change("dismisses " + who, folder -> {
             folder.removeJournalist(who);
-            dismissals.put(who, folder.roster().terms().number());
+            dismissals.add(who);
         });
     }
 
@@ -123,50 +127,46 @@ final class SimAdministrator extends Person {
     }
 
     void changeHosts(int choice) {
-        if (roster().terms().hosts().size() < 3) {
-            change("adds a host", folder -> startHost(folder, folder.addHost()));
-        } else if (world.hosts.stream().noneMatch(host -> host.removed)) {
-            remove(World.pick(world.hosts, choice));
-        }
+        List<SimHost> holders = world.hosts.stream().filter(host -> !host.removed).toList();
+        if (holders.size() < Seating.SEATS) change("adds a host", folder -> startHost(folder, folder.addHost()));
+        else replace(World.pick(holders, choice), Administration.Leaving.RETIRED);
     }
 
-    void remove(SimHost host) {
-        change("removes host " + host.number, folder -> remove(folder, host));
+    void replace(SimHost host, Administration.Leaving asked) {
+        Administration.Leaving how = host.isHonest() ? asked : Administration.Leaving.SEIZED;
+        start("replaces host " + host.number + " as " + how, process -> {
+            // As the guide says, they first see to it that the last new host has caught up.
+            if (open().file().newcomer() != 0 && asked == Administration.Leaving.RETIRED) {
+                publish(process, false);
+                if (open().file().newcomer() != 0) return;
+            }
+            change(process, folder -> {
+                int number = folder.replaceHost(String.valueOf(host.number), how);
+                host.seized = how == Administration.Leaving.SEIZED;
+                world.truth.onDiskLoss(host, () -> host.removed = true);
+                diskLossesAtRemoval = world.truth.diskLosses();
+                startHost(folder, number);
+                // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
+                if (world.honestHosts().stream().anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
+                world.log.count("invitations replaced");
+                invitation = folder.invite(List.of());
+            });
+        });
     }
 
-    private void remove(Administration folder, SimHost host) throws Problem, IOException {
-        folder.removeHost(host.number);
-        host.removedBy = folder.roster().terms().number();
-        world.truth.onDiskLoss(host, () -> host.removed = true);
-        diskLossesAtRemoval = world.truth.diskLosses();
-        // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
-        if (world.honestHosts().stream().anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
-        world.log.count("invitations replaced");
-        invitation = folder.invite(List.of());
+    void publishAgain(boolean acceptLoss) {
+        start(acceptLoss ? "publishes with --accept-loss" : "publishes", process -> publish(process, acceptLoss));
     }
 
-    void publishAgain(boolean abandon) {
-        start(abandon ? "publishes with --abandon" : "publishes", process -> publish(open(), process, abandon));
-    }
-
-    void publishSpare(boolean abandon) {
-        start("publishes the spare folder" + (abandon ? " with --abandon" : ""), process -> {
-            Administration main = open();
-            Path copy = machine.disk().folder().resolve("spare");
-            Files.createDirectories(copy);
-            Files.copy(main.rosterFile().resolveSibling("root.key"), copy.resolve("root.key"), REPLACE_EXISTING);
+    void publishSpare(boolean acceptLoss) {
+        start("publishes the spare folder" + (acceptLoss ? " with --accept-loss" : ""), process -> {
+            Path copy = Files.createDirectories(machine.disk().folder().resolve("spare"));
+            Files.copy(machine.disk().folder().resolve("root.key"), copy.resolve("root.key"), REPLACE_EXISTING);
             requireNonNull(spare).write(copy.resolve("roster"));
             Administration folder = Administration.open(copy, today());
-            do
-                folder.renew(
-                        Administration.DEFAULT_ROSTER_DAYS,
-                        folder.roster().terms().retentionDays());
-            while (folder.roster().terms().number() <= roster().terms().number());
-            spare = folder.history();
-            spareWasUsed = true;
-            spareIsAhead = true;
+            folder.renew(Administration.DEFAULT_ROSTER_DAYS, folder.roster().terms().retentionDays());
             try {
-                publish(spare, dial(process).network(), abandon, _ -> "");
+                var _ = Publication.publish(folder.folder().roster(), dial(process).network(), new Publication.Options(acceptLoss, Optional.empty()));
                 world.log.count("spare folders published");
             } catch (Problem e) {
                 told(e.what());
@@ -174,46 +174,11 @@ final class SimAdministrator extends Person {
         });
     }
 
-    private Administration open() throws Problem {
-        return Administration.open(machine.disk().folder(), today());
-    }
-
-    private void change(String what, Change change) {
-        start(what, process -> {
-            Administration folder = open();
-            // Otherwise this change would be refused, and would have to be made again.
-            if (spareIsAhead) adopt(folder, requireNonNull(spare).newest());
-            spareIsAhead = false;
-            change.make(folder);
-            boolean dismisses = !folder.roster()
-                    .terms()
-                    .journalists()
-                    .containsAll(roster().terms().journalists());
-            if (!dismisses) spare = folder.history();
-            onSigned(folder);
-            publish(folder, process, false);
-        });
-    }
-
-    private void onSigned(Administration folder) {
-        Roster.Terms terms = folder.roster().terms();
-        if (!terms.hosts().equals(roster().terms().hosts())) {
-            lastChangeOfHosts = terms.number();
-            world.calm.onInterruption();
-        }
-        roster = folder.roster();
-    }
-
-    private void publish(Administration folder, SimProcess process, boolean insists) throws Problem, IOException {
-        Set<Address> informed = followAdvice(folder, dial(process).network(), insists || world.hasHostileHost());
-        List<Integer> numbers = world.hosts.stream()
-                .filter(host -> informed.contains(host.key.address()))
-                .map(host -> host.number)
-                .toList();
-        told("Roster " + roster().terms().number() + " is on hosts " + numbers + ".");
+    /** Switches off each replaced host that says that it may be, and any that may have been seized. */
+    void switchOffFormerHosts() throws IOException {
         for (SimHost host : List.copyOf(world.hosts)) {
-            if (!host.removed) continue;
-            if (!host.abandoned && diskLossesAtRemoval == world.truth.diskLosses()) world.truth.onRemovedSafely(host);
+            if (!host.removed || !(host.seized || host.says(HostStatus.Warning.DRAINED))) continue;
+            if (!host.seized && diskLossesAtRemoval == world.truth.diskLosses()) world.truth.onRemovedSafely(host);
             world.log.note(name, "switches off " + host.machine.name());
             host.close();
             world.switchedOffAt = world.scheduler.now();
@@ -221,89 +186,37 @@ final class SimAdministrator extends Person {
         }
     }
 
-    private Set<Address> followAdvice(Administration folder, RpcTransport network, boolean abandon)
-            throws Problem, IOException {
-        foreign = null;
-        try {
-            return publish(folder.history(), network, abandon, this::onForeign);
-        } catch (Problem e) {
-            if (e.what().contains("is ahead")) {
-                told(e.what());
-                removeHostsAddedAfter(network.now(), folder);
-                return followAdvice(folder, network, abandon);
-            }
-            Roster theirs = foreign;
-            boolean insists = !abandon && e.hint().contains("--abandon") && allWaitForAHostThatIsGone();
-            if (theirs == null && !insists) throw e;
-            told(e.what());
-            world.log.count(insists ? "publications forced past a lost host" : "rosters adopted");
-            if (theirs != null) adopt(folder, theirs);
-            return followAdvice(folder, network, abandon || insists);
-        }
+    private Administration open() throws Problem {
+        return Administration.open(machine.disk().folder(), today());
     }
 
-    private Set<Address> publish(
-            RosterHistory history, RpcTransport network, boolean abandon, Publication.Conflict conflict)
-            throws Problem {
-        Waiver waiver = waiver(abandon);
-        return new Publication(history, new AbandonedHosts(world, network, waiver), waiver, conflict).run();
+    private void change(String what, Change change) {
+        start(what, process -> change(process, change));
     }
 
-    /** A hostile host can keep the others from ever catching up. */
-    private Waiver waiver(boolean abandon) {
-        if (!abandon) return Waiver.NONE;
-        return world.hasHostileHost() ? Waiver.ALL_HOSTS : Waiver.SILENT_HOSTS;
+    private void change(SimProcess process, Change change) throws Problem, IOException {
+        Administration folder = open();
+        change.make(folder);
+        if (folder.roster().terms().journalists().containsAll(roster().terms().journalists())) spare = folder.file();
+        if (!folder.file().seats().hosts().equals(seated())) world.calm.onInterruption();
+        signed = folder.file();
+        publish(process, false);
     }
 
-    private void removeHostsAddedAfter(long time, Administration folder) throws Problem, IOException {
-        List<Id> early = folder.roster()
-                .terms()
-                .changes()
-                .of(Changes.Kind.HOST_ADDED)
-                .filter(added -> added.at() > time)
-                .map(Changes.Change::subject)
-                .toList();
-        for (SimHost host : world.hosts) {
-            if (!host.removed && early.contains(host.key.address())) remove(folder, host);
-        }
-        world.log.count("hosts left out for a wrong clock");
-        onSigned(folder);
+    private void publish(SimProcess process, boolean acceptLoss) throws Problem {
+        Publication.Result result = Publication.publish(open().folder().roster(), dial(process).network(), new Publication.Options(acceptLoss, Optional.empty()));
+        signed = result.file();
+        if (requireNonNull(spare).foundsUntil() > 0) spare = signed;
+        List<Integer> numbers = world.hosts.stream().filter(host -> result.holders().contains(host.key.address())).map(host -> host.number).toList();
+        told("Roster " + roster().terms().number() + " is on hosts " + numbers + ". " + String.join(" ", result.notes()));
     }
 
-    /** They have lost its removal with their disks, and perhaps its addition too, after it was switched off. */
-    private boolean allWaitForAHostThatIsGone() {
-        List<Address> existing =
-                world.hosts.stream().map(host -> host.key.address()).toList();
-        Predicate<SimHost> waits = host -> !existing.containsAll(host.roster().hosts())
-                || host.roster().changes().missedOf(roster().terms().changes()).stream()
-                        .anyMatch(missed ->
-                                missed.kind() == Changes.Kind.HOST_ADDED && !existing.contains(missed.subject()));
-        return world.hosts.stream().anyMatch(waits)
-                && world.hosts.stream()
-                        .allMatch(waits.or(host -> host.contents().directory() == null));
-    }
-
-    private String onForeign(Roster theirs) {
-        if (!spareWasUsed) throw new AssertionError("the only folder is told that another has signed");
-        foreign = theirs;
-        return "";
-    }
-
-    private void adopt(Administration folder, Roster theirs) throws Problem {
-        for (Journalist leftOut : folder.adopt(theirs)) folder.addJournalist(leftOut);
-        roster = folder.roster();
-    }
-
-    private void startHost(Administration folder, int number) throws IOException {
-        try {
-            HostKey key = HostKey.parse(Files.readString(folder.hostFile(number)));
-            var host = new SimHost(world, number, key, number == 1 ? world.story.lies() : List.of());
-            world.hosts.add(host);
-            world.everyHost.add(host);
-            host.start();
-        } catch (Malformed e) {
-            throw new IOException(e);
-        }
+    private void startHost(Administration folder, int number) throws Problem {
+        SeatKey key = HostedStore.readKey(folder.folder().hostKey(number), NewsroomRecord.PURPOSE);
+        var host = new SimHost(world, number, key, number == 1 ? world.story.lies() : List.of());
+        world.hosts.add(host);
+        world.everyHost.add(host);
+        host.start();
     }
 
     private int today() {

@@ -1,5 +1,14 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.lab.faults.LyingHost;
+import org.hollowmere.newsroom.format.NewsroomId;
+import java.util.Optional;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.protocol.Standing;
+
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -7,11 +16,9 @@ import java.util.Set;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
-import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.host.HostStore;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +28,11 @@ final class SimHost {
 
     static {
         // Thousands of simulated hosts would log their faults, which the stories already tell.
-        System.setProperty("org.slf4j.simpleLogger.log.host", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.host", "off"); System.setProperty("org.slf4j.simpleLogger.log.store", "off");
     }
 
     final SimMachine machine;
-    final HostKey key;
+    final SeatKey key;
     final int number;
 
     /** What it had when it was last looked at. */
@@ -34,32 +41,29 @@ final class SimHost {
     /** The journalists whose removal it had then. */
     final Set<String> removals = new HashSet<>();
 
-    /** The roster no longer names it, though it may not know. */
+    /** Another has been signed into its seat, though it may not know. */
     boolean removed;
 
-    /** It was removed by {@code --force}, or by {@code --abandon} while it was silent. */
-    boolean abandoned;
-
-    /** The number of the first roster that does not name it. */
-    int removedBy = Integer.MAX_VALUE;
+    /** It was replaced as one that may have been seized, so nothing is copied from it. */
+    boolean seized;
 
     int starts;
     long startedAt;
     int diskLossesAtStart;
 
     private final World world;
-    private final List<HostileHost.Lie> lies;
+    private final List<LyingHost.Lie> lies;
     private final HostDisk disk;
     private SimDisk.Image backup = SimDisk.Image.EMPTY;
     private @Nullable NewsroomHost running;
 
-    SimHost(World world, int number, HostKey key, List<HostileHost.Lie> lies) {
+    SimHost(World world, int number, SeatKey key, List<LyingHost.Lie> lies) {
         this.world = world;
         this.number = number;
         this.key = key;
         this.lies = lies;
         machine = world.newMachine("host " + number);
-        disk = new HostDisk(machine.disk().folder(), key.roster().newsroom());
+        disk = new HostDisk(machine.disk().folder(), newsroom());
     }
 
     boolean isHonest() {
@@ -70,13 +74,18 @@ final class SimHost {
         return disk.read();
     }
 
-    Roster.Terms roster() {
-        KeyDirectory directory = contents().directory();
-        return (directory == null ? key.roster() : directory.roster()).terms();
+    /** Empty unless it is running. */
+    Optional<Standing> standing() {
+        return Optional.ofNullable(running).filter(_ -> machine.isRunning()).map(host -> host.store().standing());
     }
 
-    int rosterNumber() {
-        return roster().number();
+    boolean serves() {
+        return standing().filter(it -> it.state() == Standing.State.SERVING).isPresent();
+    }
+
+    /** The hosts that it last knew to hold seats. */
+    List<Address> knownHosts() {
+        return (running == null ? key.view() : running.store().standing().view()).hosts();
     }
 
     /** Does nothing if it is running. */
@@ -89,9 +98,8 @@ final class SimHost {
         SimProcess process = machine.launch();
         process.start(() -> {
             try {
-                var store = new HostStore(machine.disk().folder(), key.roster().newsroom());
-                var host = new NewsroomHost(key, store, QUOTA);
-                var service = isHonest() ? host : new HostileHost(host, key, lies, process.random());
+                var host = new NewsroomHost(machine.disk().folder(), key, QUOTA);
+                var service = isHonest() ? host : new LyingHost(host, key, new Records(newsroom()), () -> lies, process.random(), process.random().nextBoolean() ? 1 : 0.3);
                 world.network.listen(process, key.address(), service);
                 host.start(world.network.join(process, key.address()));
                 running = host;
@@ -103,17 +111,13 @@ final class SimHost {
         });
     }
 
-    /** What {@code status} shows its operator. */
+    /** What {@code status} shows its operator, but for the advice to add a third host. */
     List<String> warnings() {
-        return running != null && machine.isRunning() ? running.warnings() : List.of("It is not running.");
+        return running != null && machine.isRunning() ? running.warnings().stream().filter(text -> !text.contains(HostStatus.Warning.VACANT_SEAT.text())).toList() : List.of("It is not running.");
     }
 
-    boolean saysItIsStale() {
-        return warnings().stream().anyMatch(warning -> warning.contains("cannot check its disk"));
-    }
-
-    boolean saysRostersHaveForked() {
-        return warnings().stream().anyMatch(warning -> warning.contains("have signed different rosters"));
+    boolean says(HostStatus.Warning warning) {
+        return warnings().stream().anyMatch(text -> text.contains(warning.text()));
     }
 
     void backUp() throws IOException {
@@ -132,6 +136,7 @@ final class SimHost {
 
     void close() throws IOException {
         machine.kill();
-        disk.close();
-    }
+        disk.close(); }
+
+ private NewsroomId newsroom() { return NewsroomId.of(key.view().group()); }
 }

@@ -1,5 +1,12 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.newsroom.protocol.Records;
+
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayOutputStream;
@@ -26,9 +33,6 @@ import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -213,17 +217,15 @@ final class SimJournalist extends Person {
     }
 
     /** Someone who has been dismissed need not use a program that distrusts stale hosts. */
-    private void listRegardless(JournalistStore desk) {
+    private void listRegardless(JournalistStore desk) throws IOException {
         HostGroup hosts = hosts();
-        hosts.tryAll(host -> {
-            var credential =
-                    Credential.sign(desk.profile().key(), hosts.network().address(), host.address());
-            var page = host.ask(new Request.ListLetters(Cursor.START, credential), Response.Listing.class);
-            world.judge.onListedToFormerJournalist(
-                    this,
-                    page.entries().stream().map(Response.Listing.Entry::item).toList());
-            return page;
-        });
+        var credential = Credential.sign(desk.profile().key(), hosts.network().address(), hosts.newsroom());
+        var listed = new ArrayList<ItemId>();
+        var _ = hosts.client().read(Records.letters(), Encoding.bytesOf(credential::write), Cursor.START, line -> {
+            listed.add(Records.itemOf(line.id()));
+            return false;
+        }, new Patience(Assurance.ALL, Assurance.ONE_HOST, hosts.network().timeouts().response()));
+        world.judge.onListedToFormerJournalist(this, listed);
     }
 
     private void download(JournalistStore desk, HostSync hosts) throws Problem, IOException {

@@ -27,12 +27,6 @@ final class SimSource extends Person {
 
     long toldCountAt = -1;
 
-    @Nullable
-    HostRuns beforeFirstTip;
-
-    /** False once they have begun a tip under a fault, since its checkpoint may then lack hosts. */
-    boolean hasHeardEveryHost = true;
-
     /** Whether they know, in this visit, that the roster may be out of date. */
     private boolean warnedOfRoster;
 
@@ -45,7 +39,7 @@ final class SimSource extends Person {
     void tip(Step.Tip step) {
         start("sends a tip" + (step.fileBytes() == 0 ? "" : " with " + step.fileBytes() + " bytes"), process -> {
             Mail tip = world.truth.write(name, thread, false, file(step.fileBytes(), process));
-            if (beforeFirstTip == null) beforeFirstTip = HostRuns.of(world);
+            
             SourceSession session = open(process);
             session.allowProvisional(takesRisks());
             if (sending != null && session.canRead()) show(session.read());
@@ -105,11 +99,10 @@ final class SimSource extends Person {
 
     private void send(SourceSession session, Mail tip) {
         tip.toldNotSent = false;
-        boolean before = hasHeardEveryHost;
-        hasHeardEveryHost = false;
+        
         try {
             SourceSession.Sent sent = session.send(tip.text, InMemoryFile.of(tip), Upload.ProgressListener.NONE);
-            hasHeardEveryHost = before && world.calm.hostsHaveAnsweredSince(startedAt);
+            
             told(tip + " " + sent.describe());
             world.judge.onTipSent(this, tip, sent, warnedOfRoster);
         } catch (Problem e) {

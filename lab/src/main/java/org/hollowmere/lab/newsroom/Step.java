@@ -34,17 +34,17 @@ sealed interface Step {
 
     record Renew(int retentionDays) implements Step {}
 
-    /** Adds a third host, or removes this one of three. */
+    /** Adds a third host, or replaces this one of three. */
     record ChangeHosts(int host) implements Step {}
 
     /**
-     * A copy of the administrator's folder, which has missed the dismissals since any other change, is renewed until its
-     * number is the highest, and published.
+     * A copy of the administrator's folder, which has missed the dismissals since any other change, is renewed and
+     * published.
      */
-    record PublishSpare(boolean abandon) implements Step {}
+    record PublishSpare(boolean acceptLoss) implements Step {}
 
     /** The administrator publishes again, as after a refusal. */
-    record Publish(boolean abandon) implements Step {}
+    record Publish(boolean acceptLoss) implements Step {}
 
     /** A stranger who has the invitation stores letters that nobody can open. */
     record Junk(int letters) implements Step {}

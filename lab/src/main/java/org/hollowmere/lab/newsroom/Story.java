@@ -1,5 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.lab.faults.LyingHost;
+
 import java.util.List;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 
@@ -16,7 +18,7 @@ record Story(
         int sources,
         int retentionDays,
         SimNetwork.Line line,
-        List<HostileHost.Lie> lies,
+        List<LyingHost.Lie> lies,
         List<Step> steps) {
     /** How many faults there can be at once. */
     static final int FAULT_SLOTS = 3;

@@ -1,5 +1,9 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.newsroom.admin.Administration;
+
+import org.hollowmere.store.protocol.HostStatus;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -57,8 +61,7 @@ final class StoryRun {
         try {
             setUp();
             for (Step step : world.story.steps()) {
-                take(step);
-                world.truth.audit();
+                take(step); world.truth.audit(); world.administrator.switchOffFormerHosts();
             }
             recover();
         } catch (IOException e) {
@@ -81,7 +84,7 @@ final class StoryRun {
         awaitPeople(LONGEST_COMMAND);
         world.journalists.forEach(each -> each.fetch(1));
         awaitPeople(LONGEST_COMMAND);
-        for (SimHost host : world.hosts) host.backUp();
+        for (SimHost host : world.hosts) host.backUp(); world.founders = HostRuns.of(world);
     }
 
     private void take(Step step) throws IOException {
@@ -103,8 +106,8 @@ final class StoryRun {
             case Step.Dismiss(int who) -> administrator.dismiss(who);
             case Step.Renew(int retentionDays) -> administrator.renew(retentionDays);
             case Step.ChangeHosts(int host) -> administrator.changeHosts(host);
-            case Step.PublishSpare(boolean abandon) -> administrator.publishSpare(abandon);
-            case Step.Publish(boolean abandon) -> administrator.publishAgain(abandon);
+            case Step.PublishSpare(boolean acceptLoss) -> administrator.publishSpare(acceptLoss);
+            case Step.Publish(boolean acceptLoss) -> administrator.publishAgain(acceptLoss);
             case Step.Junk(int letters) -> world.stranger.sendJunk(letters);
             case Step.BackUp(int number) -> {
                 SimHost host = World.pick(world.hosts, number);
@@ -128,21 +131,18 @@ final class StoryRun {
         world.hosts.forEach(SimHost::start);
         world.log.note("", "the faults have ended");
         finish(() -> {});
-        Futures.sleep(Duration.ofSeconds(30));
-        finish(() ->
-                world.administrator.renew(world.administrator.roster().terms().retentionDays()));
+        Futures.sleep(PATIENCE);
+        renew();
+        Futures.sleep(PATIENCE);
+        reopen();
+        renew();
         List<SimJournalist> employed = world.journalists.stream()
                 .filter(each -> world.administrator.employs(each.name))
                 .toList();
         Futures.sleep(RECOVERY);
-        removeHostThatBlocksTheOthers();
+        world.administrator.switchOffFormerHosts();
         finish(() -> employed.forEach(each -> each.fetch(1)));
         Futures.sleep(PATIENCE);
-        // A desk may have remembered a roster that every host had lost, and its hosts now say what to do.
-        if (world.honestHosts().stream().anyMatch(SimHost::saysRostersHaveForked)) {
-            finish(() -> world.administrator.publishAgain(false));
-            Futures.sleep(PATIENCE);
-        }
 
         world.log.note("", "the final checks begin");
         world.judge.expectRecovery();
@@ -155,13 +155,22 @@ final class StoryRun {
         world.truth.audit();
     }
 
-    /** If all honest hosts have restarted, a hostile one can keep them stale. Their operators are told what to do. */
-    private void removeHostThatBlocksTheOthers() throws IOException {
-        SimHost first = world.hosts.getFirst();
-        if (first.isHonest() || !world.honestHosts().stream().allMatch(SimHost::saysItIsStale)) return;
-        world.log.count("counted apart: a hostile host closed the newsroom until it was removed");
-        finish(() -> world.administrator.remove(first));
-        Futures.sleep(RECOVERY);
+    private void renew() {
+        finish(() -> world.administrator.renew(world.administrator.roster().terms().retentionDays()));
+    }
+
+    /** Does what the operators of hosts that still do not serve are told to. A hostile host can keep them from catching up. */
+    private void reopen() throws IOException {
+        SimHost first = world.everyHost.getFirst();
+        if (!first.isHonest() && !first.removed && !world.honestHosts().stream().allMatch(SimHost::serves)) {
+            world.log.count("counted apart: a hostile host closed the newsroom until it was removed");
+            finish(() -> world.administrator.replace(first, Administration.Leaving.SEIZED));
+            world.administrator.switchOffFormerHosts();
+            Futures.sleep(PATIENCE);
+        }
+        if (world.honestHosts().stream().noneMatch(host -> host.says(HostStatus.Warning.CLOSED))) return;
+        world.log.count("losses that the administrator had to accept");
+        finish(() -> world.administrator.publishAgain(true));
     }
 
     private void finish(Runnable commands) {

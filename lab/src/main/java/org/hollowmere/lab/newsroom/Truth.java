@@ -1,5 +1,10 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.group.View;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +27,6 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
-import org.hollowmere.newsroom.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /** What has really happened: learned from the requests that people's programs send, and from the hosts' disks. */
@@ -42,7 +46,7 @@ final class Truth {
     private final Map<String, Mail> byText = new LinkedHashMap<>();
     private final Map<String, Long> readySince = new TreeMap<>();
     private final Map<String, Long> removedSince = new TreeMap<>();
-    private final Map<SimHost, Long> inEveryRosterSince = new HashMap<>();
+    private final Map<SimHost, Long> inEveryViewSince = new HashMap<>();
     private final Set<ItemId> deletionsSent = new HashSet<>();
     private int diskLosses;
 
@@ -87,7 +91,7 @@ final class Truth {
         return count(disk -> disk.whole().contains(item));
     }
 
-    /** Whether every honest host that has the item has been added by a roster that this person has not seen. A host
+    /** Whether every honest host that has the item has been seated by a seating that this person has not seen. A host
      * that has only copied it since they began may have answered them before that. */
     boolean isOnlyOnHostsUnknownTo(Person person, ItemId item) {
         return copies(item) > 0
@@ -104,7 +108,7 @@ final class Truth {
     boolean shouldKnow(Person person, SimHost host) {
         return person.knows(host)
                 || (world.untrustedHosts(person) == 0
-                        && inEveryRosterSince.getOrDefault(host, Long.MAX_VALUE) <= person.startedAt);
+                        && inEveryViewSince.getOrDefault(host, Long.MAX_VALUE) <= person.startedAt);
     }
 
     /** What has held without a break since before the person's command began. */
@@ -126,22 +130,24 @@ final class Truth {
     }
 
     void onRequest(SimMachine from, byte[] bytes) {
-        if (world.hosts.stream().anyMatch(host -> host.machine == from)) return;
+        if (world.everyHost.stream().anyMatch(host -> host.machine == from)) return;
         NewsroomId newsroom = world.administrator.invitation().newsroom();
         try {
-            switch (Request.parse(bytes, newsroom)) {
-                case Request.Put put -> onPut(from, put.item());
-                case Request.Get get -> onGet(from, get.item());
-                case Request.Delete delete ->
-                    onDelete(from, delete.deletion().tombstone().item(newsroom));
-                default -> {}
+            Request request = Request.Envelope.parse(bytes, View.empty(newsroom.group())).request();
+            if (request instanceof Request.Get get) get.ids().forEach(id -> onGet(from, Records.itemOf(id)));
+            for (byte[] record : request instanceof Request.Put put ? put.records() : List.<byte[]>of()) {
+                switch (NewsroomRecord.parse(record, newsroom)) {
+                    case NewsroomRecord.Mail mail -> onPut(from, mail.item());
+                    case NewsroomRecord.Deletion deletion -> onDelete(from, deletion.tombstone().item(newsroom));
+                    default -> {}
+                }
             }
         } catch (Malformed e) {
             throw new AssertionError(from.name() + " sent a malformed request", e);
         }
     }
 
-    /** A host's disk is replaced, or the host is removed from the roster. */
+    /** A host's disk is replaced, or another host is signed into its seat. */
     void onDiskLoss(SimHost victim, Loss loss) throws IOException {
         audit();
         List<SimHost> others =
@@ -173,7 +179,7 @@ final class Truth {
     /** Compares each honest host's disk with what it had before. */
     void audit() {
         List<Mail> owed = all(this::isOwed);
-        var directories = new ArrayList<@Nullable KeyDirectory>();
+        var disks = new ArrayList<HostDisk.Contents>();
         for (SimHost host : world.honestHosts()) {
             HostDisk.Contents disk = host.contents();
             for (Mail mail : owed) {
@@ -185,27 +191,20 @@ final class Truth {
             checkRemovalsKept(host);
             host.held.clear();
             host.held.addAll(disk.whole());
-            directories.add(disk.directory());
+            disks.add(disk);
         }
-        followDirectories(directories);
+        followDirectories(disks);
     }
 
     private void checkRemovalsKept(SimHost host) {
-        for (String name : world.administrator.dismissals().keySet()) {
-            boolean removed = hasRemoved(host.roster(), name);
+        for (String name : world.administrator.dismissals()) { boolean removed = host.contents().dismissed().contains(name);
             boolean kept = removed || !host.removals.contains(name);
             world.log.check(Rule.READERS, kept, host.machine.name(), "has taken " + name + " back");
             if (removed) host.removals.add(name);
         }
     }
 
-    /** A spare folder's roster has a higher number, and still names them. */
-    private boolean hasRemoved(Roster.Terms roster, String name) {
-        return roster.number() >= world.administrator.dismissals().getOrDefault(name, Integer.MAX_VALUE)
-                && !names(roster.journalists(), name);
-    }
-
-    /** {@code publish} has removed the host without abandoning it, and no disk was lost since the removal was signed. */
+    /** The host has said that it is drained, and no disk was lost since its replacement was signed. */
     void onRemovedSafely(SimHost host) {
         for (Mail mail : all(each -> isOwed(each) && each.goodReceipts >= 2)) {
             if (!host.contents().whole().containsAll(mail.items())) continue;
@@ -224,43 +223,27 @@ final class Truth {
         }
     }
 
-    /** A change of hosts is finished only when each has the roster, which {@code publish} reports. */
     private boolean knowsAllHosts(SimHost host) {
-        KeyDirectory directory = host.contents().directory();
-        return directory != null && directory.roster().terms().number() >= world.administrator.lastChangeOfHosts();
+        return host.knownHosts().equals(world.administrator.seated());
     }
 
-    private void followDirectories(List<@Nullable KeyDirectory> directories) {
+    private void followDirectories(List<HostDisk.Contents> disks) {
         for (SimHost host : world.hosts) {
-            boolean named = directories.stream()
-                    .allMatch(each ->
-                            each != null && each.roster().terms().hosts().contains(host.key.address()));
-            if (named) inEveryRosterSince.putIfAbsent(host, world.scheduler.now());
-            else inEveryRosterSince.remove(host);
+            boolean named = world.honestHosts().stream().allMatch(each -> each.knownHosts().contains(host.key.address()));
+            if (named) inEveryViewSince.putIfAbsent(host, world.scheduler.now());
+            else inEveryViewSince.remove(host);
         }
         for (SimJournalist each : world.journalists) {
             boolean employed = !world.administrator.hasDismissed(each.name);
-            follow(readySince, each.name, directories, directory -> employed && hasPrekeys(directory, each.name));
+            follow(readySince, each.name, disks, disk -> employed && hasPrekeys(disk.directory(), each.name));
         }
-        world.administrator
-                .dismissals()
-                .keySet()
-                .forEach(name -> follow(
-                        removedSince,
-                        name,
-                        directories,
-                        directory -> hasRemoved(directory.roster().terms(), name)));
+        for (String name : world.administrator.dismissals()) follow(removedSince, name, disks, disk -> disk.dismissed().contains(name));
     }
 
     /** A fact is established once every honest host has it, and stays so while any has. */
-    private void follow(
-            Map<String, Long> since,
-            String name,
-            List<@Nullable KeyDirectory> directories,
-            Predicate<KeyDirectory> fact) {
-        if (directories.stream().allMatch(each -> each != null && fact.test(each)))
-            since.putIfAbsent(name, world.scheduler.now());
-        if (directories.stream().noneMatch(each -> each != null && fact.test(each))) since.remove(name);
+    private void follow(Map<String, Long> since, String name, List<HostDisk.Contents> disks, Predicate<HostDisk.Contents> fact) {
+        if (disks.stream().allMatch(fact)) since.putIfAbsent(name, world.scheduler.now());
+        if (disks.stream().noneMatch(fact)) since.remove(name);
     }
 
     private static List<String> heldSince(Map<String, Long> since, Person person) {
@@ -270,8 +253,7 @@ final class Truth {
                 .toList();
     }
 
-    private boolean hasPrekeys(KeyDirectory directory, String name) {
-        return List.of(world.day(CLOCK_TOLERANCE.negated()), world.day(CLOCK_TOLERANCE)).stream()
+    private boolean hasPrekeys(@Nullable KeyDirectory directory, String name) { return directory != null && List.of(world.day(CLOCK_TOLERANCE.negated()), world.day(CLOCK_TOLERANCE)).stream()
                 .allMatch(day -> names(directory.recipients(day).keySet(), name));
     }
 

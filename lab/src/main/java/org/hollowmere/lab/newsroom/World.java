@@ -1,5 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
+import org.jspecify.annotations.Nullable;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +37,10 @@ final class World {
     final List<SimSource> sources = new ArrayList<>();
     final List<SimMachine> machines = new ArrayList<>();
 
-    /** When a removed host was switched off. */
+    /** The hosts once the newsroom had been founded. */
+ @Nullable HostRuns founders;
+
+ /** When a removed host was switched off. */
     long switchedOffAt = -1;
 
     private final SeededRandom random;
@@ -67,7 +72,7 @@ final class World {
                 .toList();
     }
 
-    /** Those of the newest roster whose disks count. */
+    /** Those of the newest seatings whose disks count. */
     List<SimHost> honestHosts() {
         return hosts.stream().filter(host -> host.isHonest() && !host.removed).toList();
     }

@@ -1,24 +1,28 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.lab.faults.LyingHost;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.group.SeatKey;
+
 import java.util.List;
 import java.util.Random;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.lab.hostile.Orders;
-import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.store.rpc.RpcTransport;
 
 /**
- * A real host that tells every caller the {@link HostileHost.Lie}s that its {@link Orders} name. {@code
+ * A real host that tells every caller the {@link LyingHost.Lie}s that its {@link Orders} name. {@code
  * verify/promises/hostile} builds it into a copy of the program.
  */
 public final class RealHostileHost implements RpcTransport.Service {
     private final Orders orders = new Orders();
     private final RpcTransport.Service honest;
-    private final HostileHost hostile;
+    private final LyingHost hostile;
 
-    public RealHostileHost(RpcTransport.Service honest, HostKey key) {
+    public RealHostileHost(RpcTransport.Service honest, SeatKey key) {
         this.honest = honest;
-        hostile = new HostileHost(honest, key, this::lies, new Random(), 1);
+        hostile = new LyingHost(honest, key, new Records(NewsroomId.of(key.view().group())), this::lies, new Random(), 1);
     }
 
     @Override
@@ -32,7 +36,7 @@ public final class RealHostileHost implements RpcTransport.Service {
         return honest.isMember(caller);
     }
 
-    private List<HostileHost.Lie> lies() {
-        return orders.current().stream().map(HostileHost.Lie::valueOf).toList();
+    private List<LyingHost.Lie> lies() {
+        return orders.current().stream().map(LyingHost.Lie::valueOf).toList();
     }
 }
