@@ -170,10 +170,10 @@ final class Judge {
         tip.expires = sent.expires();
         onConfirmed(source, tip, sent.copies(), sent.describe().contains("on two disks") ? 2 : sent.copies());
         if (sent.describe().contains("could not be checked")) {
-            log.check(Rule.READERS, source.takesRisks(), tip.author, "did not agree to send " + tip + " unchecked");
-            tip.removedReaders = truth.readers(source).removed();
-            return;
-        }
+            log.check(Rule.READERS, warned, tip.author, "was not warned that " + tip + " is sent unchecked");
+ tip.removedReaders = truth.readers(source).removed();
+ // Without their consent, a host that serves must have vouched for its readers.
+ if (source.takesRisks()) return; }
         if (warned && world.untrustedHosts(source) > 0) return;
         Truth.Readers readers = truth.readers(source);
         boolean right =

@@ -69,7 +69,10 @@ final class SimJournalist extends Person {
     /** When the command began that last asked a host for each letter. */
     final Map<Mail, Long> fetchedAt = new HashMap<>();
 
-    /** The hosts as they were before the last check at which all had answered, and had caught up. */
+    /** The texts of the letters that the desk had when the present command began. */
+ final Set<String> hadAtUnlock = new HashSet<>();
+
+ /** The hosts as they were before the last check at which all had answered, and had caught up. */
     @Nullable
     HostRuns lastFullCheck;
 
@@ -251,7 +254,7 @@ final class SimJournalist extends Person {
             try (JournalistStore desk = JournalistStore.unlock(machine.disk().folder(), PASSPHRASE)) {
                 Invitation newest = world.administrator.invitation();
                 if (!newest.equals(requireNonNullElse(given, desk.profile().invitation()))) desk.follow(newest);
-                given = newest;
+                given = newest; hadAtUnlock.clear(); letters(desk).forEach(stored -> hadAtUnlock.add(stored.letter().text()));
                 work.run(desk, new HostSync(desk, dial(process, desk.profile().invitation())));
             }
         });

@@ -302,8 +302,8 @@ final class Truth {
     private void onGet(SimMachine from, ItemId item) {
         for (SimJournalist journalist : world.journalists) {
             if (journalist.machine != from) continue;
-            all(mail -> mail.letters.contains(item))
-                    .forEach(mail -> journalist.fetchedAt.put(mail, journalist.startedAt));
+            // A desk that has the letter asks only for its tombstone.
+ all(mail -> mail.letters.contains(item) && !journalist.hadAtUnlock.contains(mail.text)).forEach(mail -> journalist.fetchedAt.put(mail, journalist.startedAt));
         }
     }
 
