@@ -51,7 +51,8 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
 
     /**
      * When confirmed records may last have been lost. It is the median of three serving hosts, since a real loss moves two
-     * and a liar only one. Of fewer it is the latest, since the one that has not moved may be the liar.
+     * and a liar only one. Of two it is the later, since the silent host may be the other that has moved. In a group
+     * of two, a loss moves both.
      */
     public OptionalLong lastBreak() {
         List<Long> times = standings.keySet().stream()
@@ -59,7 +60,9 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
                 .map(host -> standing(host).unbrokenSince())
                 .sorted()
                 .toList();
-        long time = times.isEmpty() ? 0 : times.get(Math.min(1, times.size() - 1));
+        boolean isGroupOfTwo =
+                standings.values().stream().allMatch(it -> it.view().runs().size() == 2);
+        long time = times.isEmpty() ? 0 : times.get(isGroupOfTwo ? 0 : Math.min(1, times.size() - 1));
         return time > 0 ? OptionalLong.of(time) : OptionalLong.empty();
     }
 
