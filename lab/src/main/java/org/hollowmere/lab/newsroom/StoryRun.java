@@ -159,10 +159,13 @@ final class StoryRun {
         finish(() -> world.administrator.renew(world.administrator.roster().terms().retentionDays()));
     }
 
-    /** Does what the operators of hosts that still do not serve are told to. A hostile host can keep them from catching up. */
+    /**
+     * Does what the operators of hosts that still do not serve are told to. A hostile host can keep them from catching up, and in a
+     * group of two nothing works without it. */
     private void reopen() throws IOException {
         SimHost first = world.everyHost.getFirst();
-        if (!first.isHonest() && !first.removed && !world.honestHosts().stream().allMatch(SimHost::serves)) {
+        boolean hasTwoOthers = world.honestHosts().stream().filter(SimHost::serves).count() >= 2;
+ if (!first.isHonest() && !first.removed && !hasTwoOthers) {
             world.log.count("counted apart: a hostile host closed the newsroom until it was removed");
             finish(() -> world.administrator.replace(first, Administration.Leaving.SEIZED));
             world.administrator.switchOffFormerHosts();

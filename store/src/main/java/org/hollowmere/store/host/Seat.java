@@ -45,6 +45,9 @@ final class Seat {
     private boolean serving;
     private long unbrokenSince;
 
+ /** The operator has said, during this run, that the group is new. No donor's word can then put a break before it. */
+ private boolean isNew;
+
     /** The view in which it caught up from hosts that were all founding. */
     private @Nullable View foundedIn;
 
@@ -94,13 +97,13 @@ final class Seat {
 
     synchronized void stop() {
         own = null;
-        caughtUp = serving = false;
+        caughtUp = serving = isNew = false;
         unbrokenSince = 0;
         foundedIn = null;
         round = new Round(view(), false);
     }
 
-    synchronized void setTrust(Trust ofDisk) {
+    synchronized void setTrust(Trust ofDisk) { isNew |= trust == Trust.EMPTY && ofDisk == Trust.FOUNDING;
         trust = ofDisk;
         onChange.run();
     }
@@ -127,8 +130,8 @@ final class Seat {
             boolean unsure = !founding && donors.stream().anyMatch(it -> it.state() != Standing.State.SERVING);
             long latest =
                     donors.stream().mapToLong(Standing::unbrokenSince).max().orElse(0);
-            unbrokenSince = Math.clamp(unsure ? now : latest, 0, now);
-            foundedIn = founding ? round.view : null;
+            unbrokenSince = isNew ? 0 : Math.clamp(unsure ? now : latest, 0, now);
+            foundedIn = founding || isNew ? round.view : null;
             caughtUp = true;
         } else {
             round = new Round(round.view, true);
