@@ -19,8 +19,7 @@ record HostRuns(Map<SimHost, Integer> starts, List<SimHost> gone) {
     }
 
     /** Whether the holders of two seats have since been restarted or replaced. A hostile one may claim a restart. */
-    boolean twoHaveHadABreak(World world) {
-        return world.everyHost.stream()
+    boolean twoHaveHadABreak(World world) { return world.foundingWasSpoilt || world.everyHost.stream()
                 .filter(host -> !gone.contains(host) && (!host.isHonest() || starts.getOrDefault(host, -1) != host.starts))
                 .map(host -> host.key.view().runOf(host.key.address()).orElseThrow().seating().seat())
                 .distinct().count() >= 2;

@@ -85,6 +85,8 @@ final class StoryRun {
         world.journalists.forEach(each -> each.fetch(1));
         awaitPeople(LONGEST_COMMAND);
         for (SimHost host : world.hosts) host.backUp(); world.founders = HostRuns.of(world);
+ world.foundingWasSpoilt = world.hasHostileHost() && world.honestHosts().stream().anyMatch(host -> host.standing().filter(it -> it.unbrokenSince() > 0).isPresent());
+ if (world.foundingWasSpoilt) world.log.count("counted apart: a hostile host made the founding look like a loss");
     }
 
     private void take(Step step) throws IOException {

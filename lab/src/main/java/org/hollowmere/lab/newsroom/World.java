@@ -40,6 +40,9 @@ final class World {
     /** The hosts once the newsroom had been founded. */
  @Nullable HostRuns founders;
 
+ /** An honest host first caught up by a hostile one's word that the group had served, and had had a break. */
+ boolean foundingWasSpoilt;
+
  /** When a removed host was switched off. */
     long switchedOffAt = -1;
 

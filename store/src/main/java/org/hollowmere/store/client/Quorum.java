@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Refusal;
 
@@ -51,19 +52,19 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
 
     /**
      * When confirmed records may last have been lost. It is the median of three serving hosts, since a real loss moves two
-     * and a liar only one. Of two it is the later, since the silent host may be the other that has moved. In a group
-     * of two, a loss moves both.
+     * and a liar only one. Of two it is the later, since the silent host may be the other that has moved.
      */
     public OptionalLong lastBreak() {
-        List<Long> times = standings.keySet().stream()
-                .filter(this::serves)
-                .map(host -> standing(host).unbrokenSince())
-                .sorted()
-                .toList();
-        boolean isGroupOfTwo =
-                standings.values().stream().allMatch(it -> it.view().runs().size() == 2);
-        long time = times.isEmpty() ? 0 : times.get(isGroupOfTwo ? 0 : Math.min(1, times.size() - 1));
-        return time > 0 ? OptionalLong.of(time) : OptionalLong.empty();
+        List<Long> times = breaks();
+        return times.stream().skip(times.size() == Seating.SEATS ? 1 : 0).limit(1).filter(time -> time > 0).mapToLong(time -> time).findFirst();
+    }
+
+    /**
+     * The last break that two hosts tell of, which no one liar can bring about. It may miss a loss until all hosts answer, so
+     * it is for a reader who is told meanwhile that there may be more.
+     */
+    public OptionalLong agreedBreak() {
+        return breaks().stream().skip(1).limit(1).filter(time -> time > 0).mapToLong(time -> time).findFirst();
     }
 
     /** Without the hosts for which {@code failure} has a reason. */
@@ -80,6 +81,11 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
         return without(host -> standing(host).state().isDonor()
                 ? Optional.empty()
                 : Optional.of(Refusal.of(Refusal.Reason.CATCHING_UP)));
+    }
+
+    /** The latest first. */
+    private List<Long> breaks() {
+        return standings.keySet().stream().filter(this::serves).map(host -> standing(host).unbrokenSince()).sorted(Comparator.reverseOrder()).toList();
     }
 
     private boolean serves(Address host) {
