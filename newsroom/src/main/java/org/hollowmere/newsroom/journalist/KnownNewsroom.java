@@ -63,7 +63,7 @@ record KnownNewsroom(JournalistStore desk, HostGroup hosts) {
                 .get(Vault.Kind.UNBROKEN_SINCE, null, WireReader::i64)
                 .orElse(0L);
         long latest = Math.min(known, now);
-        if (quorum.lastBreak().orElse(0) > latest) {
+        if (quorum.agreedBreak().orElse(0) > latest) {
             desk.warnings().raise(StoredWarnings.Topic.MAY_HAVE_LOST);
             latest = Math.min(
                     now,

@@ -293,7 +293,7 @@ public record SourceThread(
                     .forEach(warnings::add);
             if (!complete) warnings.add(Text.of("source_incomplete"));
             // Whatever would show when the source first wrote may be what was lost, so they are given the time.
-            last.answered().lastBreak().stream()
+            last.answered().agreedBreak().stream()
                     .filter(time -> Days.of(time) >= roster.oldestStoredDay(today.earliest()))
                     .forEach(time -> warnings.add(Text.of(
                             "source_may_have_lost",
