@@ -20,7 +20,6 @@ import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.Search;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.RandomDelay;
@@ -29,6 +28,8 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -112,8 +113,8 @@ class PagesTest {
                 Polling.await(
                         "a sign of waiting", () -> ask(site, "GET", "state").contains("0 bytes of 1.0 kB"));
 
-                newsroom.tamper(1, (_, _) -> new Response.Refused(Response.Refusal.NOT_ALLOWED));
-                newsroom.tamper(2, (_, _) -> new Response.Refused(Response.Refusal.NOT_ALLOWED));
+                newsroom.tamper(1, (_, _) -> Response.Declined.as(Refusal.Reason.NOT_ALLOWED));
+                newsroom.tamper(2, (_, _) -> Response.Declined.as(Refusal.Reason.NOT_ALLOWED));
                 stopped.complete(null);
                 Polling.await(
                         "the failure", () -> ask(site, "GET", "state").contains(Text.of("problem_file_not_fetched")));

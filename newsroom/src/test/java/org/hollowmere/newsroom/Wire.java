@@ -9,21 +9,20 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
-import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
 import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.Polling;
 import org.hollowmere.store.client.HostChannel;
-import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.protocol.Place;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Selection;
 import org.hollowmere.testing.Disks;
 
 /** What the store's requests mean for a newsroom, and the faults and lies that the tests of sources and desks put between them and the hosts. */
@@ -121,20 +120,6 @@ final class Wire {
         tamperWithAll(newsroom, (_, honest) -> honest);
     }
 
-    /** The host signs what it says of itself, whatever that is. */
-    static void lieAboutStanding(FakeNewsroom newsroom, int number, UnaryOperator<Standing> lie) throws Exception {
-        SeatKey key = newsroom.key(number);
-        NewsroomHost host = newsroom.host(number);
-        newsroom.network.services.put(key.address(), (caller, request) -> {
-            try {
-                var honest = Response.Envelope.parse(host.answer(caller, request), key.view(), key.address());
-                return new Response.Envelope(lie.apply(honest.standing()), honest.response()).toBytes(key.seed());
-            } catch (Malformed e) {
-                throw new AssertionError(e);
-            }
-        });
-    }
-
     /** A host's honest answer to a stranger. */
     static Response ask(FakeNewsroom newsroom, int host, Request request) throws Exception {
         try (HostChannel channel =
@@ -156,7 +141,18 @@ final class Wire {
     }
 
     static void showDirectory(FakeNewsroom newsroom, int host, Response directory) throws Exception {
-        newsroom.tamper(host, (request, honest) -> readsDirectory(request) ? directory : honest);
+        newsroom.tamper(
+                host, (request, honest) -> readsDirectory(request) ? asAsked(newsroom, request, directory) : honest);
+    }
+
+    /** With only the weeks that were asked for, since any other shows a host to be lying. */
+    static Response asAsked(FakeNewsroom newsroom, Request request, Response directory) {
+        Selection asked = ((Request.ListLog) request).selection();
+        var page = (Response.Listing) directory;
+        List<Listed> lines = page.lines().stream()
+                .filter(line -> asked.includes(newsroom.records.entryOf(parse(newsroom, line.bytes()))))
+                .toList();
+        return new Response.Listing(lines, page.next(), page.more());
     }
 
     static void heal(FakeNewsroom newsroom) {
@@ -185,19 +181,13 @@ final class Wire {
         };
     }
 
-    static void awaitState(FakeNewsroom newsroom, int host, Standing.State state) throws Exception {
-        Polling.await(
-                "host " + host + " to be " + state,
-                () -> newsroom.host(host).store().standing().state() == state);
-    }
-
     /** The third host is stopped, and the second restarts, so that it cannot catch up. */
     static void stopOneAndRestartAnother(FakeNewsroom newsroom) throws Exception {
         newsroom.awaitCaughtUp();
         newsroom.stop(3);
         newsroom.stop(2);
         newsroom.start(2);
-        awaitState(newsroom, 2, Standing.State.CATCHING_UP);
+        newsroom.awaitState(2, Standing.State.CATCHING_UP);
     }
 
     static void restart(FakeNewsroom newsroom, int... hosts) throws Exception {

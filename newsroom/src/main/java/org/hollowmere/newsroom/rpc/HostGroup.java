@@ -41,6 +41,7 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,9 +240,10 @@ public final class HostGroup {
         return records;
     }
 
-    /** For one request. */
+    /** For one request. A fault at this end is reported soon, and those who can wait for the line ask again. */
     Duration limit() {
-        return network().timeouts().response();
+        Timeouts timeouts = network().timeouts();
+        return network().isOffline() || network().lacksSafeRoute() ? timeouts.straggler() : timeouts.response();
     }
 
     static boolean anyServes(Quorum quorum) {
