@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.AppSettings;
@@ -34,7 +35,9 @@ final class Apps {
             LocalMemory memory,
             Crypto crypto)
             throws Problem {
-        var ports = new LocalPorts(loop, memory);
+        boolean listens = settings.socksPort() != null || settings.samPort() != null;
+        var ports = new LocalPorts(
+                loop, memory, listens ? AllowedUsers.of(settings.allowedUsers(), loop) : AllowedUsers.everyone(loop));
         var hosts = new ByteDestinations(
                 loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
         var sites = new Sites(hosts, ports);

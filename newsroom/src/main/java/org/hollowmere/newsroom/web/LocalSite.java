@@ -21,6 +21,7 @@ import org.hollowmere.client.Json;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.SocketOwners;
 import org.hollowmere.node.problem.Problem;
 
 /**
@@ -151,7 +152,7 @@ public final class LocalSite implements AutoCloseable {
         }
     }
 
-    private boolean isAllowed(HttpExchange exchange) throws IOException {
+    private boolean isAllowed(HttpExchange exchange) {
         String path = requireNonNullElse(exchange.getRequestURI().getRawPath(), "");
         byte[] start =
                 path.substring(0, Math.min(path.length(), prefix.length())).getBytes(UTF_8);

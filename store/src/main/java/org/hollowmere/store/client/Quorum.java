@@ -56,7 +56,12 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
      */
     public OptionalLong lastBreak() {
         List<Long> times = breaks();
-        return times.stream().skip(times.size() == Seating.SEATS ? 1 : 0).limit(1).filter(time -> time > 0).mapToLong(time -> time).findFirst();
+        return times.stream()
+                .skip(times.size() == Seating.SEATS ? 1 : 0)
+                .limit(1)
+                .filter(time -> time > 0)
+                .mapToLong(time -> time)
+                .findFirst();
     }
 
     /**
@@ -64,7 +69,12 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
      * it is for a reader who is told meanwhile that there may be more.
      */
     public OptionalLong agreedBreak() {
-        return breaks().stream().skip(1).limit(1).filter(time -> time > 0).mapToLong(time -> time).findFirst();
+        return breaks().stream()
+                .skip(1)
+                .limit(1)
+                .filter(time -> time > 0)
+                .mapToLong(time -> time)
+                .findFirst();
     }
 
     /** Without the hosts for which {@code failure} has a reason. */
@@ -85,7 +95,11 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
 
     /** The latest first. */
     private List<Long> breaks() {
-        return standings.keySet().stream().filter(this::serves).map(host -> standing(host).unbrokenSince()).sorted(Comparator.reverseOrder()).toList();
+        return standings.keySet().stream()
+                .filter(this::serves)
+                .map(host -> standing(host).unbrokenSince())
+                .sorted(Comparator.reverseOrder())
+                .toList();
     }
 
     private boolean serves(Address host) {

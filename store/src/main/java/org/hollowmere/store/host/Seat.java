@@ -45,8 +45,8 @@ final class Seat {
     private boolean serving;
     private long unbrokenSince;
 
- /** The operator has said, during this run, that the group is new. No donor's word can then put a break before it. */
- private boolean isNew;
+    /** The operator has said, during this run, that the group is new. No donor's word can then put a break before it. */
+    private boolean isNew;
 
     /** The view in which it caught up from hosts that were all founding. */
     private @Nullable View foundedIn;
@@ -103,7 +103,8 @@ final class Seat {
         round = new Round(view(), false);
     }
 
-    synchronized void setTrust(Trust ofDisk) { isNew |= trust == Trust.EMPTY && ofDisk == Trust.FOUNDING;
+    synchronized void setTrust(Trust ofDisk) {
+        isNew |= trust == Trust.EMPTY && ofDisk == Trust.FOUNDING;
         trust = ofDisk;
         onChange.run();
     }

@@ -1,0 +1,77 @@
+package org.hollowmere.daemon.bytes;
+
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.hollowmere.node.Reactor;
+import org.hollowmere.node.SocketOwners;
+import org.hollowmere.node.problem.Problem;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which of this machine's users may use the router's SOCKS and SAM ports: its own, and those whom {@code --allow-user} names.
+ * See journal/bugs/any-user-could-use-the-proxy.md.
+ */
+public final class AllowedUsers {
+    public static final String EVERYONE = "*";
+
+    private static final long WARN_EVERY_MILLIS = 60_000;
+
+    /** Empty for everyone. */
+    private final Set<Integer> users;
+
+    private final Reactor reactor;
+    private long nextWarningAt = Long.MIN_VALUE;
+
+    private AllowedUsers(Set<Integer> users, Reactor reactor) {
+        this.users = users;
+        this.reactor = reactor;
+    }
+
+    public static AllowedUsers everyone(Reactor reactor) {
+        return new AllowedUsers(Set.of(), reactor);
+    }
+
+    public static AllowedUsers of(List<String> others, Reactor reactor) throws Problem {
+        if (others.contains(EVERYONE)) return everyone(reactor);
+        if (!SocketOwners.areKnown()) {
+            throw new Problem(
+                    "This system does not say which user has made a connection, so --socks and --sam would be open to all of them.",
+                    "On Linux, let the router use AF_NETLINK. Or, if you trust every user of this machine, add --allow-user '*'.");
+        }
+        var users = new HashSet<>(Set.of(SocketOwners.self()));
+        for (String name : others) {
+            users.add(SocketOwners.user(name)
+                    .orElseThrow(() -> new Problem(
+                            "--allow-user names '" + name + "', who is not a user of this machine.",
+                            "Give a name as `id -un` prints it, or a number.")));
+        }
+        return new AllowedUsers(users, reactor);
+    }
+
+    boolean allowClient(InetSocketAddress client, InetSocketAddress server) {
+        if (users.isEmpty()) return true;
+        OptionalInt owner = SocketOwners.ofClient(client, server);
+        // One that has left already, as a check for an open port does, is not worth a warning.
+        return owner.isPresent() && allow(owner, "Another user was refused at the SOCKS or SAM port.");
+    }
+
+    /** A sender that has closed its socket already can be anyone. */
+    public boolean allowSender(InetSocketAddress sender, InetSocketAddress receiver) {
+        return users.isEmpty()
+                || allow(
+                        SocketOwners.ofSender(sender, receiver),
+                        "A datagram for SAM was dropped, since it came from another user, or from a socket that was closed at once.");
+    }
+
+    private boolean allow(OptionalInt owner, String warning) {
+        if (owner.isPresent() && users.contains(owner.getAsInt())) return true;
+        if (reactor.now() >= nextWarningAt) {
+            nextWarningAt = reactor.now() + WARN_EVERY_MILLIS;
+            LoggerFactory.getLogger("router").warn("{} See --allow-user.", warning);
+        }
+        return false;
+    }
+}
