@@ -83,7 +83,8 @@ final class Judge {
         if (sentence.contains(MAY_HAVE_LOST)) person.warnedOfLossAt = world.scheduler.now();
         if (person instanceof SimSource source) {
             if (CAN_BE_LOST.matcher(sentence).find()) source.toldCountAt = world.scheduler.now();
-            HostRuns first = world.founders; if (sentence.contains(MAY_HAVE_LOST) && first != null) {
+            HostRuns first = world.founders;
+            if (sentence.contains(MAY_HAVE_LOST) && first != null) {
                 String story = "is warned of a loss, though at most one host has had a break";
                 log.check(Rule.REASON, first.twoHaveHadABreak(world), source.name, story);
             }
@@ -137,7 +138,8 @@ final class Judge {
     void onFailure(Person person, String reason) {
         if (healed) log.check(Rule.RECOVERY, false, person.name, "fails after the faults have ended");
         if (world.untrustedHosts(person) > 0) return;
-        // The operator is told of both, and must accept the loss, or publish the seating or the roster that they have lost.
+        // The operator is told of both, and must accept the loss, or publish the seating or the roster that they have
+        // lost.
         boolean awaitsPerson = truth.diskLosses() > 0 && world.administrator.isNeeded();
         boolean dismissed = reason.contains("does not allow this") && world.administrator.hasDismissed(person.name);
         if (world.calm.hasLastedSince(person.startedAt) && !dismissed) {
@@ -171,9 +173,10 @@ final class Judge {
         onConfirmed(source, tip, sent.copies(), sent.describe().contains("on two disks") ? 2 : sent.copies());
         if (sent.describe().contains("could not be checked")) {
             log.check(Rule.READERS, warned, tip.author, "was not warned that " + tip + " is sent unchecked");
- tip.removedReaders = truth.readers(source).removed();
- // Without their consent, a host that serves must have vouched for its readers.
- if (source.takesRisks()) return; }
+            tip.removedReaders = truth.readers(source).removed();
+            // Without their consent, a host that serves must have vouched for its readers.
+            if (source.takesRisks()) return;
+        }
         if (warned && world.untrustedHosts(source) > 0) return;
         Truth.Readers readers = truth.readers(source);
         boolean right =

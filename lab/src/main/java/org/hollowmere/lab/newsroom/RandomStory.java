@@ -1,7 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.LyingHost;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.lab.scenario.SeededRandom;
 import org.hollowmere.newsroom.format.Manifest;
@@ -44,8 +43,7 @@ final class RandomStory {
 
     /** Those about losses have their own draws, so that seeds from before there were any keep their steps. */
     private List<LyingHost.Lie> lies(long seed) {
-        var lies =
-                new ArrayList<>(some(List.copyOf(EnumSet.range(LyingHost.Lie.FIRST_ANSWER, LyingHost.Lie.DELAY))));
+        var lies = new ArrayList<>(some(List.copyOf(EnumSet.range(LyingHost.Lie.FIRST_ANSWER, LyingHost.Lie.DELAY))));
         RandomGenerator own = new SeededRandom(seed).stream("lies about losses");
         for (LyingHost.Lie lie : EnumSet.range(LyingHost.Lie.FALSE_RESTART, LyingHost.Lie.ENDLESS_LISTING)) {
             if (own.nextInt(3) == 0) lies.add(lie);

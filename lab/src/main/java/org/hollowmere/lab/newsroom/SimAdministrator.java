@@ -1,14 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.store.protocol.HostStatus;
-import org.hollowmere.store.host.HostedStore;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import java.util.Optional;
-import org.hollowmere.newsroom.admin.RosterFile;
-import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.store.group.Seating;
-import java.util.TreeSet;
-
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
@@ -17,21 +8,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Id;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterFile;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.host.HostedStore;
+import org.hollowmere.store.protocol.HostStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Uses {@link Administration} as {@code hollowmere newsroom} does. They know the date, whatever their clock says. */
@@ -72,7 +65,8 @@ final class SimAdministrator extends Person {
 
     /** Whether the hosts have lost so much that they cannot open again by themselves. */
     boolean isNeeded() {
-        List<Address> existing = world.hosts.stream().map(host -> host.key.address()).toList();
+        List<Address> existing =
+                world.hosts.stream().map(host -> host.key.address()).toList();
         List<SimHost> honest = world.honestHosts();
         return honest.stream().anyMatch(host -> host.says(HostStatus.Warning.CLOSED))
                 || honest.stream().noneMatch(host -> existing.containsAll(host.knownHosts()))
@@ -97,7 +91,8 @@ final class SimAdministrator extends Person {
             Story story = world.story;
             Administration folder = Administration.create(
                     machine.disk().folder(), "The Courier", story.hosts(), story.retentionDays(), today());
-            signed = spare = folder.file(); invitation = folder.file().invitation(List.of());
+            signed = spare = folder.file();
+            invitation = folder.file().invitation(List.of());
             for (int number = 1; number <= story.hosts(); number++) startHost(folder, number);
         });
     }
@@ -127,7 +122,8 @@ final class SimAdministrator extends Person {
     }
 
     void changeHosts(int choice) {
-        List<SimHost> holders = world.hosts.stream().filter(host -> !host.removed).toList();
+        List<SimHost> holders =
+                world.hosts.stream().filter(host -> !host.removed).toList();
         if (holders.size() < Seating.SEATS) change("adds a host", folder -> startHost(folder, folder.addHost()));
         else replace(World.pick(holders, choice), Administration.Leaving.RETIRED);
     }
@@ -147,7 +143,8 @@ final class SimAdministrator extends Person {
                 diskLossesAtRemoval = world.truth.diskLosses();
                 startHost(folder, number);
                 // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
-                if (world.honestHosts().stream().anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
+                if (world.honestHosts().stream()
+                        .anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
                 world.log.count("invitations replaced");
                 invitation = folder.invite(List.of());
             });
@@ -164,9 +161,13 @@ final class SimAdministrator extends Person {
             Files.copy(machine.disk().folder().resolve("root.key"), copy.resolve("root.key"), REPLACE_EXISTING);
             requireNonNull(spare).write(copy.resolve("roster"));
             Administration folder = Administration.open(copy, today());
-            folder.renew(Administration.DEFAULT_ROSTER_DAYS, folder.roster().terms().retentionDays());
+            folder.renew(
+                    Administration.DEFAULT_ROSTER_DAYS, folder.roster().terms().retentionDays());
             try {
-                var _ = Publication.publish(folder.folder().roster(), dial(process).network(), new Publication.Options(acceptLoss, Optional.empty()));
+                var _ = Publication.publish(
+                        folder.folder().roster(),
+                        dial(process).network(),
+                        new Publication.Options(acceptLoss, Optional.empty()));
                 world.log.count("spare folders published");
             } catch (Problem e) {
                 told(e.what());
@@ -204,11 +205,18 @@ final class SimAdministrator extends Person {
     }
 
     private void publish(SimProcess process, boolean acceptLoss) throws Problem {
-        Publication.Result result = Publication.publish(open().folder().roster(), dial(process).network(), new Publication.Options(acceptLoss, Optional.empty()));
+        Publication.Result result = Publication.publish(
+                open().folder().roster(),
+                dial(process).network(),
+                new Publication.Options(acceptLoss, Optional.empty()));
         signed = result.file();
         if (requireNonNull(spare).foundsUntil() > 0) spare = signed;
-        List<Integer> numbers = world.hosts.stream().filter(host -> result.holders().contains(host.key.address())).map(host -> host.number).toList();
-        told("Roster " + roster().terms().number() + " is on hosts " + numbers + ". " + String.join(" ", result.notes()));
+        List<Integer> numbers = world.hosts.stream()
+                .filter(host -> result.holders().contains(host.key.address()))
+                .map(host -> host.number)
+                .toList();
+        told("Roster " + roster().terms().number() + " is on hosts " + numbers + ". "
+                + String.join(" ", result.notes()));
     }
 
     private void startHost(Administration folder, int number) throws Problem {

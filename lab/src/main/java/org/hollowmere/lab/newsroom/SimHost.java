@@ -1,25 +1,22 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.store.protocol.HostStatus;
-import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.newsroom.format.NewsroomId;
-import java.util.Optional;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.group.SeatKey;
-import org.hollowmere.store.protocol.Standing;
-
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.newsroom.format.KeyDirectory;
-import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.host.NewsroomHost;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.protocol.Standing;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link NewsroomHost} on a simulated machine, and its operator. */
@@ -28,7 +25,8 @@ final class SimHost {
 
     static {
         // Thousands of simulated hosts would log their faults, which the stories already tell.
-        System.setProperty("org.slf4j.simpleLogger.log.host", "off"); System.setProperty("org.slf4j.simpleLogger.log.store", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.host", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.store", "off");
     }
 
     final SimMachine machine;
@@ -76,7 +74,9 @@ final class SimHost {
 
     /** Empty unless it is running. */
     Optional<Standing> standing() {
-        return Optional.ofNullable(running).filter(_ -> machine.isRunning()).map(host -> host.store().standing());
+        return Optional.ofNullable(running)
+                .filter(_ -> machine.isRunning())
+                .map(host -> host.store().standing());
     }
 
     boolean serves() {
@@ -99,7 +99,15 @@ final class SimHost {
         process.start(() -> {
             try {
                 var host = new NewsroomHost(machine.disk().folder(), key, QUOTA);
-                var service = isHonest() ? host : new LyingHost(host, key, new Records(newsroom()), () -> lies, process.random(), process.random().nextBoolean() ? 1 : 0.3);
+                var service = isHonest()
+                        ? host
+                        : new LyingHost(
+                                host,
+                                key,
+                                new Records(newsroom()),
+                                () -> lies,
+                                process.random(),
+                                process.random().nextBoolean() ? 1 : 0.3);
                 world.network.listen(process, key.address(), service);
                 host.start(world.network.join(process, key.address()));
                 running = host;
@@ -113,7 +121,11 @@ final class SimHost {
 
     /** What {@code status} shows its operator, but for the advice to add a third host. */
     List<String> warnings() {
-        return running != null && machine.isRunning() ? running.warnings().stream().filter(text -> !text.contains(HostStatus.Warning.VACANT_SEAT.text())).toList() : List.of("It is not running.");
+        return running != null && machine.isRunning()
+                ? running.warnings().stream()
+                        .filter(text -> !text.contains(HostStatus.Warning.VACANT_SEAT.text()))
+                        .toList()
+                : List.of("It is not running.");
     }
 
     boolean says(HostStatus.Warning warning) {
@@ -136,7 +148,10 @@ final class SimHost {
 
     void close() throws IOException {
         machine.kill();
-        disk.close(); }
+        disk.close();
+    }
 
- private NewsroomId newsroom() { return NewsroomId.of(key.view().group()); }
+    private NewsroomId newsroom() {
+        return NewsroomId.of(key.view().group());
+    }
 }

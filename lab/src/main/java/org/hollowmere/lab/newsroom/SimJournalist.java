@@ -1,12 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.client.Cursor;
-import org.hollowmere.store.wire.Encoding;
-import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.store.client.Patience;
-import org.hollowmere.newsroom.protocol.Records;
-
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayOutputStream;
@@ -25,6 +18,7 @@ import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
@@ -33,12 +27,17 @@ import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** Uses {@link HostSync} as {@code hollowmere desk} does. */
@@ -70,9 +69,9 @@ final class SimJournalist extends Person {
     final Map<Mail, Long> fetchedAt = new HashMap<>();
 
     /** The texts of the letters that the desk had when the present command began. */
- final Set<String> hadAtUnlock = new HashSet<>();
+    final Set<String> hadAtUnlock = new HashSet<>();
 
- /** The hosts as they were before the last check at which all had answered, and had caught up. */
+    /** The hosts as they were before the last check at which all had answered, and had caught up. */
     @Nullable
     HostRuns lastFullCheck;
 
@@ -224,10 +223,19 @@ final class SimJournalist extends Person {
         HostGroup hosts = hosts();
         var credential = Credential.sign(desk.profile().key(), hosts.network().address(), hosts.newsroom());
         var listed = new ArrayList<ItemId>();
-        var _ = hosts.client().read(Records.letters(), Encoding.bytesOf(credential::write), Cursor.START, line -> {
-            listed.add(Records.itemOf(line.id()));
-            return false;
-        }, new Patience(Assurance.ALL, Assurance.ONE_HOST, hosts.network().timeouts().response()));
+        var _ = hosts.client()
+                .read(
+                        Records.letters(),
+                        Encoding.bytesOf(credential::write),
+                        Cursor.START,
+                        line -> {
+                            listed.add(Records.itemOf(line.id()));
+                            return false;
+                        },
+                        new Patience(
+                                Assurance.ALL,
+                                Assurance.ONE_HOST,
+                                hosts.network().timeouts().response()));
         world.judge.onListedToFormerJournalist(this, listed);
     }
 
@@ -254,7 +262,9 @@ final class SimJournalist extends Person {
             try (JournalistStore desk = JournalistStore.unlock(machine.disk().folder(), PASSPHRASE)) {
                 Invitation newest = world.administrator.invitation();
                 if (!newest.equals(requireNonNullElse(given, desk.profile().invitation()))) desk.follow(newest);
-                given = newest; hadAtUnlock.clear(); letters(desk).forEach(stored -> hadAtUnlock.add(stored.letter().text()));
+                given = newest;
+                hadAtUnlock.clear();
+                letters(desk).forEach(stored -> hadAtUnlock.add(stored.letter().text()));
                 work.run(desk, new HostSync(desk, dial(process, desk.profile().invitation())));
             }
         });

@@ -15,7 +15,6 @@ import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
-import org.jspecify.annotations.Nullable;
 
 /** Uses {@link SourceSession} as {@code hollowmere tip} does. */
 final class SimSource extends Person {
@@ -39,7 +38,7 @@ final class SimSource extends Person {
     void tip(Step.Tip step) {
         start("sends a tip" + (step.fileBytes() == 0 ? "" : " with " + step.fileBytes() + " bytes"), process -> {
             Mail tip = world.truth.write(name, thread, false, file(step.fileBytes(), process));
-            
+
             SourceSession session = open(process);
             session.allowProvisional(takesRisks());
             if (sending != null && session.canRead()) show(session.read());
@@ -99,10 +98,10 @@ final class SimSource extends Person {
 
     private void send(SourceSession session, Mail tip) {
         tip.toldNotSent = false;
-        
+
         try {
             SourceSession.Sent sent = session.send(tip.text, InMemoryFile.of(tip), Upload.ProgressListener.NONE);
-            
+
             told(tip + " " + sent.describe());
             world.judge.onTipSent(this, tip, sent, warnedOfRoster);
         } catch (Problem e) {

@@ -1,8 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.LyingHost;
-
 import java.util.List;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 
 /**

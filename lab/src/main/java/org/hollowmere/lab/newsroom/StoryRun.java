@@ -1,9 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.newsroom.admin.Administration;
-
-import org.hollowmere.store.protocol.HostStatus;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,9 +13,11 @@ import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.HostStatus;
 
 /** Sets a newsroom up, takes a {@link Story}'s steps, ends every fault, and checks that all is well again. */
 final class StoryRun {
@@ -61,7 +59,9 @@ final class StoryRun {
         try {
             setUp();
             for (Step step : world.story.steps()) {
-                take(step); world.truth.audit(); world.administrator.switchOffFormerHosts();
+                take(step);
+                world.truth.audit();
+                world.administrator.switchOffFormerHosts();
             }
             recover();
         } catch (IOException e) {
@@ -84,9 +84,15 @@ final class StoryRun {
         awaitPeople(LONGEST_COMMAND);
         world.journalists.forEach(each -> each.fetch(1));
         awaitPeople(LONGEST_COMMAND);
-        for (SimHost host : world.hosts) host.backUp(); world.founders = HostRuns.of(world);
- world.foundingWasSpoilt = world.hasHostileHost() && world.honestHosts().stream().anyMatch(host -> host.standing().filter(it -> it.unbrokenSince() > 0).isPresent());
- if (world.foundingWasSpoilt) world.log.count("counted apart: a hostile host made the founding look like a loss");
+        for (SimHost host : world.hosts) host.backUp();
+        world.founders = HostRuns.of(world);
+        world.foundingWasSpoilt = world.hasHostileHost()
+                && world.honestHosts().stream()
+                        .anyMatch(host -> host.standing()
+                                .filter(it -> it.unbrokenSince() > 0)
+                                .isPresent());
+        if (world.foundingWasSpoilt)
+            world.log.count("counted apart: a hostile host made the founding look like a loss");
     }
 
     private void take(Step step) throws IOException {
@@ -158,7 +164,8 @@ final class StoryRun {
     }
 
     private void renew() {
-        finish(() -> world.administrator.renew(world.administrator.roster().terms().retentionDays()));
+        finish(() ->
+                world.administrator.renew(world.administrator.roster().terms().retentionDays()));
     }
 
     /**
@@ -166,8 +173,9 @@ final class StoryRun {
      * group of two nothing works without it. */
     private void reopen() throws IOException {
         SimHost first = world.everyHost.getFirst();
-        boolean hasTwoOthers = world.honestHosts().stream().filter(SimHost::serves).count() >= 2;
- if (!first.isHonest() && !first.removed && !hasTwoOthers) {
+        boolean hasTwoOthers =
+                world.honestHosts().stream().filter(SimHost::serves).count() >= 2;
+        if (!first.isHonest() && !first.removed && !hasTwoOthers) {
             world.log.count("counted apart: a hostile host closed the newsroom until it was removed");
             finish(() -> world.administrator.replace(first, Administration.Leaving.SEIZED));
             world.administrator.switchOffFormerHosts();

@@ -1,10 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.group.View;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,8 +20,11 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /** What has really happened: learned from the requests that people's programs send, and from the hosts' disks. */
@@ -133,12 +131,14 @@ final class Truth {
         if (world.everyHost.stream().anyMatch(host -> host.machine == from)) return;
         NewsroomId newsroom = world.administrator.invitation().newsroom();
         try {
-            Request request = Request.Envelope.parse(bytes, View.empty(newsroom.group())).request();
+            Request request =
+                    Request.Envelope.parse(bytes, View.empty(newsroom.group())).request();
             if (request instanceof Request.Get get) get.ids().forEach(id -> onGet(from, Records.itemOf(id)));
             for (byte[] record : request instanceof Request.Put put ? put.records() : List.<byte[]>of()) {
                 switch (NewsroomRecord.parse(record, newsroom)) {
                     case NewsroomRecord.Mail mail -> onPut(from, mail.item());
-                    case NewsroomRecord.Deletion deletion -> onDelete(from, deletion.tombstone().item(newsroom));
+                    case NewsroomRecord.Deletion deletion ->
+                        onDelete(from, deletion.tombstone().item(newsroom));
                     default -> {}
                 }
             }
@@ -197,7 +197,8 @@ final class Truth {
     }
 
     private void checkRemovalsKept(SimHost host) {
-        for (String name : world.administrator.dismissals()) { boolean removed = host.contents().dismissed().contains(name);
+        for (String name : world.administrator.dismissals()) {
+            boolean removed = host.contents().dismissed().contains(name);
             boolean kept = removed || !host.removals.contains(name);
             world.log.check(Rule.READERS, kept, host.machine.name(), "has taken " + name + " back");
             if (removed) host.removals.add(name);
@@ -229,7 +230,8 @@ final class Truth {
 
     private void followDirectories(List<HostDisk.Contents> disks) {
         for (SimHost host : world.hosts) {
-            boolean named = world.honestHosts().stream().allMatch(each -> each.knownHosts().contains(host.key.address()));
+            boolean named = world.honestHosts().stream()
+                    .allMatch(each -> each.knownHosts().contains(host.key.address()));
             if (named) inEveryViewSince.putIfAbsent(host, world.scheduler.now());
             else inEveryViewSince.remove(host);
         }
@@ -237,11 +239,13 @@ final class Truth {
             boolean employed = !world.administrator.hasDismissed(each.name);
             follow(readySince, each.name, disks, disk -> employed && hasPrekeys(disk.directory(), each.name));
         }
-        for (String name : world.administrator.dismissals()) follow(removedSince, name, disks, disk -> disk.dismissed().contains(name));
+        for (String name : world.administrator.dismissals())
+            follow(removedSince, name, disks, disk -> disk.dismissed().contains(name));
     }
 
     /** A fact is established once every honest host has it, and stays so while any has. */
-    private void follow(Map<String, Long> since, String name, List<HostDisk.Contents> disks, Predicate<HostDisk.Contents> fact) {
+    private void follow(
+            Map<String, Long> since, String name, List<HostDisk.Contents> disks, Predicate<HostDisk.Contents> fact) {
         if (disks.stream().allMatch(fact)) since.putIfAbsent(name, world.scheduler.now());
         if (disks.stream().noneMatch(fact)) since.remove(name);
     }
@@ -253,8 +257,10 @@ final class Truth {
                 .toList();
     }
 
-    private boolean hasPrekeys(@Nullable KeyDirectory directory, String name) { return directory != null && List.of(world.day(CLOCK_TOLERANCE.negated()), world.day(CLOCK_TOLERANCE)).stream()
-                .allMatch(day -> names(directory.recipients(day).keySet(), name));
+    private boolean hasPrekeys(@Nullable KeyDirectory directory, String name) {
+        return directory != null
+                && List.of(world.day(CLOCK_TOLERANCE.negated()), world.day(CLOCK_TOLERANCE)).stream()
+                        .allMatch(day -> names(directory.recipients(day).keySet(), name));
     }
 
     private static boolean names(Collection<Journalist> journalists, String name) {
@@ -303,7 +309,8 @@ final class Truth {
         for (SimJournalist journalist : world.journalists) {
             if (journalist.machine != from) continue;
             // A desk that has the letter asks only for its tombstone.
- all(mail -> mail.letters.contains(item) && !journalist.hadAtUnlock.contains(mail.text)).forEach(mail -> journalist.fetchedAt.put(mail, journalist.startedAt));
+            all(mail -> mail.letters.contains(item) && !journalist.hadAtUnlock.contains(mail.text))
+                    .forEach(mail -> journalist.fetchedAt.put(mail, journalist.startedAt));
         }
     }
 

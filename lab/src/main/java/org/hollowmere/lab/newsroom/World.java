@@ -1,7 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.jspecify.annotations.Nullable;
-
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.lab.scenario.SeededRandom;
 import org.hollowmere.store.platform.Days;
+import org.jspecify.annotations.Nullable;
 
 /** The machines and people of one run. */
 final class World {
@@ -38,12 +37,13 @@ final class World {
     final List<SimMachine> machines = new ArrayList<>();
 
     /** The hosts once the newsroom had been founded. */
- @Nullable HostRuns founders;
+    @Nullable
+    HostRuns founders;
 
- /** An honest host first caught up by a hostile one's word that the group had served, and had had a break. */
- boolean foundingWasSpoilt;
+    /** An honest host first caught up by a hostile one's word that the group had served, and had had a break. */
+    boolean foundingWasSpoilt;
 
- /** When a removed host was switched off. */
+    /** When a removed host was switched off. */
     long switchedOffAt = -1;
 
     private final SeededRandom random;

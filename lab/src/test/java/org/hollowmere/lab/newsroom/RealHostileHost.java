@@ -1,14 +1,13 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.store.group.SeatKey;
-
 import java.util.List;
 import java.util.Random;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.hostile.Orders;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.rpc.RpcTransport;
 
 /**
@@ -22,7 +21,8 @@ public final class RealHostileHost implements RpcTransport.Service {
 
     public RealHostileHost(RpcTransport.Service honest, SeatKey key) {
         this.honest = honest;
-        hostile = new LyingHost(honest, key, new Records(NewsroomId.of(key.view().group())), this::lies, new Random(), 1);
+        hostile =
+                new LyingHost(honest, key, new Records(NewsroomId.of(key.view().group())), this::lies, new Random(), 1);
     }
 
     @Override
