@@ -27,7 +27,7 @@ Most tests only name the store's requests now, through `Wire`. Three kinds of ch
 | `aHostCannotHideARemovalDuringTheUploadWithoutAWarning`, `aWarningThatIsNewStopsOneTry` | The warning comes with one host down and another restarted | With only one answering, nothing is sent at all |
 | `aHostThatShowsTheRosterOfItsTimeAloneIsNotBelieved` | The visit is refused, where it was warned | The same. Stricter |
 | `receiptsFromRunsThatKeepChangingAreNotTwoCopies`, `aHostWhoseRunKeepsChangingDoesNotKeepTwoOthersFromCounting` | The host signs with a run that has ended | Runs are signed and ordered, so one that invents later ones ousts itself |
-| `oneHostCannotRaiseIt` | Three hosts, and it also checks a source | **Weaker with two hosts**, or with one of three down: the later of two times is taken, so a liar can raise the warning |
+| `oneHostCannotRaiseIt` | Also with three hosts, and for a source | Stricter |
 | `aTipSentBetweenTwoLostDisksDoesNotHideThatEarlierMailIsLost` and the four after it; `aSourceIsWarnedWhenOnlyTheReplyIsLost`; `norDoesACopyOfTheFolderFromThen` | The disks go back to snapshots, where they were emptied. A source's warning is matched by its words, since it has a time | Two empty disks close the newsroom, which hides nothing. Old disks are the harder case |
 | `filesThatWereLostBeforeTheLetterWasStoredAreSentAgain`, `anUploadResumesAndArrivesOnceThoughTheHostWithItsLetterIsSilent` | The other two hosts can confirm the tip | There are three. The assertions on the desk are the same |
 | `aTipThatMovesBetweenHostsDuringTheDesksLastFetchKeepsItsFiles` | The emptied hosts copy from both others | They cannot serve otherwise |

@@ -195,7 +195,10 @@ class HostileHostTest {
             Entry own = new Records(newsroom.invitation.newsroom())
                     .entryOf(new NewsroomRecord.OfRoster(
                             RosterEntry.sign(newsroom.key(1).seed(), hiring)));
-            newsroom.tamper(1, (_, _) -> new Response.Listing(List.of(new Listed(1, own.id(), 0, own.bytes())), Place.START, false));
+            newsroom.tamper(
+                    1,
+                    (_, _) ->
+                            new Response.Listing(List.of(new Listed(1, own.id(), 0, own.bytes())), Place.START, false));
             assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageContaining("has not signed");
         }
     }

@@ -276,9 +276,10 @@ class LossWarningTest {
         }
     }
 
-    @Test
-    void oneHostCannotRaiseIt(@TempDir Path root) throws Exception {
-        try (var newsroom = new FakeNewsroom(root, 3)) {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oneHostCannotRaiseIt(int hosts, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, hosts)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             claimUnbrokenSince(newsroom, 1, Long.MAX_VALUE);

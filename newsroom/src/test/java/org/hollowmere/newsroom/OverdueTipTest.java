@@ -94,6 +94,16 @@ class OverdueTipTest {
     }
 
     @Test
+    void aCheckDuringWhichTheTimeGoesBackKeepsTheKeysThatItHasJustPublished() throws Exception {
+        newsroom.network.tap = (_, _, request) -> {
+            if (Wire.readsDirectory(newsroom.parse(request))) newsroom.network.networkErrorDays = -400;
+        };
+        newsroom.sync(ada);
+
+        assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_clock"));
+    }
+
+    @Test
     void aNewcomerDoesNotEndItAndCanRecoverIt() throws Exception {
         newsroom.send(source, "tip");
         newsroom.admin.removeJournalist("Ada");

@@ -264,7 +264,9 @@ class TruthfulnessTest {
             Polling.await(
                     "a warning", () -> newsroom.host(1).warnings().toString().contains("has not caught up"));
             newsroom.network.tap = (_, _, _) -> {};
-            Polling.await("the warning to go", () -> !newsroom.host(1).warnings().toString().contains("has not caught up"));
+            Polling.await(
+                    "the warning to go",
+                    () -> !newsroom.host(1).warnings().toString().contains("has not caught up"));
             assertThat(newsroom.itemsAt(1)).containsExactlyInAnyOrderElementsOf(newsroom.itemsAt(2));
         }
     }

@@ -44,16 +44,18 @@ record Retention(JournalistStore desk, HostGroup hosts) {
         }
     }
 
-    /** @param fetched what is known of a fetch that began {@code today}, or of one that failed */
-    void eraseAfter(Assurance fetched, Today today) throws IOException {
+    /** @param fetched what is known of a fetch that began {@code then}, or of one that failed */
+    void eraseAfter(Assurance fetched, Today then) throws Problem, IOException {
+        // If a clock has gone back since, the check has just published keys for that earlier time.
+        int day = Math.min(then.earliest(), hosts.today().earliest());
         int delay = switch (fetched) {
             case ALL -> 0;
             // The third host may be the only honest one that has a letter.
             case CONFIRMED -> Roster.MAX_RETENTION_DAYS;
             default -> MAX_OVERDUE_DAYS;
         };
-        desk.keyring().eraseExpired(today.earliest() - delay);
-        desk.inbox().seen().forgetExpired(today.earliest() - delay, today.earliest() - MAX_OVERDUE_DAYS);
+        desk.keyring().eraseExpired(day - delay);
+        desk.inbox().seen().forgetExpired(day - delay, day - MAX_OVERDUE_DAYS);
     }
 
     /** Call this once the hosts have confirmed all of the prekeys. */
