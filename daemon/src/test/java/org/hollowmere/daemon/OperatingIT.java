@@ -151,7 +151,7 @@ class OperatingIT {
                     .hasValue(deb.toRealPath() + "/usr/lib/hollowmere/runtime/bin/java");
             Path unpacked = work.resolve("tar/hollowmere");
             Path newsroom = work.resolve("newsroom");
-            Run.tool(unpacked, "newsroom", "init", "The Courier", "--hosts", 1, "--dir", newsroom);
+            Run.tool(unpacked, "newsroom", "init", "The Courier", "--hosts", 2, "--dir", newsroom);
             Path bootstrap = deb.resolve("etc/hollowmere/bootstrap");
             Files.copy(newsroom.resolve("host-1.key"), bootstrap.resolveSibling("host.key"));
             router.process().destroy();
@@ -168,8 +168,19 @@ class OperatingIT {
                         .as("it has read the package's list")
                         .contains("private address");
             }
-            Run.tool(unpacked, "newsroom", "publish", "--dir", work.resolve("newsroom"), "--testnet");
-            assertThat(data.resolve("newsroom/host.db")).exists();
+            try (Run second = Run.program(
+                    unpacked,
+                    "router",
+                    "--client",
+                    "--testnet",
+                    "--data",
+                    work.resolve("second"),
+                    "--newsroom-host",
+                    work.resolve("newsroom/host-2.key"))) {
+                second.awaitLine("newsroom host is online");
+                Run.tool(unpacked, "newsroom", "publish", "--dir", work.resolve("newsroom"), "--testnet");
+            }
+            assertThat(data.resolve("newsroom/store.db")).exists();
             try (Run page = Run.program(unpacked, "tip", "open", "--no-browser")) {
                 Run.tool(
                         "curl",
