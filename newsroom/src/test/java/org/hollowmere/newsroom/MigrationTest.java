@@ -46,6 +46,7 @@ import org.hollowmere.store.Polling;
 import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.Selection;
@@ -112,7 +113,7 @@ class MigrationTest {
             newsroom.admin.renew(35, 3);
             for (int host = 1; host <= 2; host++) newsroom.start(host);
             newsroom.publish();
-            newsroom.network.daysAhead += 20;
+            newsroom.network.daysAhead = day + 20 - Days.of(System.currentTimeMillis());
             assertThat(newsroom.replies(source(newsroom))).containsExactly("Ada: reply");
         }
     }

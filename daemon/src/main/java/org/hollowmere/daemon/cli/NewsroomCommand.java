@@ -148,6 +148,7 @@ final class NewsroomCommand {
         });
     }
 
+    @SuppressWarnings("DoNotCallSuggester") // The command line calls it, for those who follow an earlier guide.
     @Command(name = "remove-host", hidden = true)
     void removeHost(@Parameters(paramLabel = "NUMBER") String host) throws Problem {
         throw new Problem(

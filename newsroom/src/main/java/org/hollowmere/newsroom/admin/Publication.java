@@ -44,6 +44,8 @@ import org.hollowmere.store.rpc.Timeouts;
 /** Brings a {@link RosterFile} and the hosts up to date with each other. It needs no root key. */
 public final class Publication implements AutoCloseable {
     /**
+     * What the administrator has asked for.
+     *
      * @param acceptLoss whether hosts that wait for lost disks are opened without them
      * @param newer an invitation whose hosts are asked too, since an old copy of the folder may know none of the present ones
      */
@@ -52,6 +54,8 @@ public final class Publication implements AutoCloseable {
     }
 
     /**
+     * What the hosts have now.
+     *
      * @param holders the hosts that have all of the file's roster
      * @param notes what else the administrator should know
      */

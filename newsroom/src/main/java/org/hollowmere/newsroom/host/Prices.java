@@ -27,6 +27,8 @@ final class Prices {
     }
 
     /**
+     * Empty if it may be stored.
+     *
      * @param bytes that must fit the account now
      * @param paid how many times the base effort the proof has
      */

@@ -29,6 +29,8 @@ public record OldDirectory(OldRoster roster, byte[] rosterBytes, List<WeeklyPrek
     private static final byte TYPE = 0;
 
     /**
+     * What one host says.
+     *
      * @param hasRoster whether a migration has been published to the host
      * @param stored empty for a new host, or one that had lost its disk
      */

@@ -65,7 +65,7 @@ public final class OldFolder {
         return OldRoster.begins(bytesOf(folder.resolve(ROSTER)));
     }
 
-    /** @param published a file with the hosts' roster, to migrate in place of the folder's newest */
+    /** If a file with the hosts' roster is given, that is migrated in place of the folder's newest. */
     public static OldFolder read(Path folder, Optional<Path> published) throws Problem {
         Path own = folder.resolve(isUnmigrated(folder) ? ROSTER : KEPT);
         if (Files.notExists(own)) throw new Problem(folder + " is of this version already.", "Nothing was changed.");

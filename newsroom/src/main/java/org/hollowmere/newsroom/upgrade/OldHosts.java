@@ -28,6 +28,8 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole) {
     public static final OldHosts NONE = new OldHosts(List.of(), true);
 
     /**
+     * Asks the hosts, and fails unless they all answer and have the roster that was migrated.
+     *
      * @param origin of the founding that is about to be published
      * @param saveAs where the hosts' roster is put, if it is another
      */

@@ -75,7 +75,7 @@ public record OldRoster(NewsroomId newsroom, Terms terms, long mark, List<OldRos
         }
     }
 
-    /** @param hostNumber by which people know an added host, or 0 */
+    /** For an added host it may have the number by which people know that. Otherwise that is 0. */
     public record Change(int kind, byte[] subject, int hostNumber) {
         static final int HOST_REMOVED = 1;
         static final int JOURNALIST_REMOVED = 2;
