@@ -195,10 +195,10 @@ class HostileHostTest {
             Entry own = new Records(newsroom.invitation.newsroom())
                     .entryOf(new NewsroomRecord.OfRoster(
                             RosterEntry.sign(newsroom.key(1).seed(), hiring)));
-            Wire.showDirectory(
-                    newsroom,
+            newsroom.tamper(
                     1,
-                    new Response.Listing(List.of(new Listed(1, own.id(), 0, own.bytes())), Place.START, false));
+                    (_, _) ->
+                            new Response.Listing(List.of(new Listed(1, own.id(), 0, own.bytes())), Place.START, false));
             assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageContaining("has not signed");
         }
     }
