@@ -54,11 +54,22 @@ class BridgesTest {
 
     @Test
     void aFileAsPeopleSaveItGivesTheSameBridges(@TempDir Path folder) throws Exception {
-        String text = "# From Ada\r\n\r\n  " + first.toUpperCase(Locale.ROOT) + " \r\n" + second + "\r\n" + second;
+        String text = "# From Ada\r\n\r\n  " + first.toUpperCase(Locale.ROOT) + " \r\n"
+                + second.replaceAll(".{40}", "$0\r\n") + "\r\n" + second;
         Bridges bridges = Bridges.read(Files.writeString(folder.resolve("bridges"), text));
 
         assertThat(bridges.addresses()).isEqualTo(parse(first + "\n" + second).addresses());
         assertThat(parse(String.join("\n", bridges.revealLines()))).isEqualTo(bridges);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+    void soDoesOneWithAByteOrderMarkAndQuotes(String charset, @TempDir Path folder) throws Exception {
+        String proxy = "proxy http://192.0.2.1:3128";
+        String text = "\ufeff“" + first + "”\u00a0\r\n" + proxy + "\r\n";
+
+        assertThat(Bridges.read(Files.write(folder.resolve("bridges"), text.getBytes(charset))))
+                .isEqualTo(parse(first + "\n" + proxy));
     }
 
     @Test
