@@ -308,7 +308,8 @@ final class FakeNewsroom implements AutoCloseable {
                 Standing standing = host.standing();
                 if (standing.state() == Standing.State.STARTING
                         || !standing.view().equals(view)) return false;
-                if (seated.size() == view.runs().size() && standing.state() != Standing.State.SERVING) return false;
+                boolean isCaughtUp = standing.state() == Standing.State.SERVING && standing.hasAllChunks();
+                if (seated.size() == view.runs().size() && !isCaughtUp) return false;
                 try {
                     disks.add(Set.copyOf(holdingsOf(host, Selection.EVERYTHING).stream()
                             .map(it -> List.<Object>of(it.id(), it.version(), it.chunks()))
