@@ -1,7 +1,7 @@
 # Two stories fail the newsroom's search
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: NewsroomSearchTest
 
 **How it showed.** Found by `lab newsroom --seed 12500000`, among 6,000 simulated stories. Both also fail at 99ea1419. The search reports no other fault in either.
@@ -9,4 +9,7 @@
 - **12501927.** Both remaining hosts go back to disks from before a third was removed. A desk is then told that they cannot yet tell whether they are up to date, with no fault under way, until a later roster is published.
 - **12505296.** A newsroom is down to one host, which restarts. A source is warned of a loss, "though at most one host has had a break".
 
-**Why it is open.** Neither was traced, and no cure was tried. They resemble [an only host's wait](only-host-waits-for-a-person.md) and its inability to show that its disk is not an old one, so the judge may be asking too much.
+**Before the store.** Neither was traced. They resemble [an only host's wait](only-host-waits-for-a-person.md) and its inability to show that its disk is not an old one, so the judge may be asking too much.
+
+**Cure.** [The store](../decisions/one-replicated-store.md). Hosts are now replaced in their seats, so there is no removal to forget, and a newcomer tells the others of its own seating. A newsroom never has one host.
+Both seeds pass. They draw the same steps, but a step that removed a host now replaces it, so they are not the same histories.

@@ -3,6 +3,7 @@ package org.hollowmere.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
@@ -185,7 +187,7 @@ class GroupTest {
         group.awaitServing(2);
 
         assertThat(group.host(2).status().records()).isEqualTo(3000 - 51 + 2);
-        String file = Files.readString(Shelf.fileIn(group.disk(2)), java.nio.charset.StandardCharsets.ISO_8859_1);
+        String file = Files.readString(Shelf.fileIn(group.disk(2)), StandardCharsets.ISO_8859_1);
         assertThat(Stream.of("record 4001.", "record 102.", "record 5000.", "record 100.")
                         .filter(file::contains))
                 .containsExactly("record 4001.", "record 102.");
@@ -225,6 +227,21 @@ class GroupTest {
     }
 
     @Test
+    void aHostThatHasRefusedARecordIsNotOfferedItAgainBehindTheCallersBack() throws Exception {
+        group.kill(2);
+        group.restart(0);
+        group.awaitState(0, Standing.State.CATCHING_UP);
+        policy.quota = 0;
+        var offers = new AtomicInteger();
+        group.network.tap = (from, to, _) -> {
+            if (from.equals(client.network().address()) && to.equals(group.address(0))) offers.incrementAndGet();
+        };
+
+        assertThat(write(TWO, SampleRecords.record(1)).whyNot().reason()).isEqualTo(Refusal.Reason.QUOTA);
+        assertThat(offers).hasValue(1);
+    }
+
+    @Test
     void aRecordIsErasedOnlyOnceBothClocksSayThatItHasExpired() throws Exception {
         write(THREE, SampleRecords.of(1, 0, Days.of(group.network.now()) + 2, 0, -1, new byte[0]));
         group.network.networkErrorDays = 5;
@@ -241,7 +258,7 @@ class GroupTest {
         write(THREE, SampleRecords.record(1), SampleRecords.record(2));
         group.kill(0);
         Path file = Shelf.fileIn(group.disk(0));
-        var latin = java.nio.charset.StandardCharsets.ISO_8859_1;
+        var latin = StandardCharsets.ISO_8859_1;
         Files.writeString(file, Files.readString(file, latin).replace("record 1.", "record 9."), latin);
         group.start(0);
         group.awaitServing(0);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.hollowmere.lab.faults.Log;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.node.problem.Problem;
@@ -118,7 +119,9 @@ final class Judge {
     /** {@code before} is from just before a desk's check, which ended with these warnings. */
     void onDeskChecked(SimJournalist journalist, HostRuns before, List<String> warnings) {
         boolean warned = warnings.stream().anyMatch(warning -> warning.contains(MAY_HAVE_LOST));
-        HostRuns last = journalist.lastFullCheck;
+        // A liar can wait before it seconds the break that it once made a restarted host tell of.
+        HostRuns last =
+                world.story.lies().contains(LyingHost.Lie.FALSE_RESTART) ? world.founders : journalist.lastFullCheck;
         // After the faults nothing keeps a warning that has been shown, so it must have a new cause.
         if (warned && (healed || !journalist.seesLossWarning) && last != null) {
             String story = "is warned of a loss, though at most one host has had a break";
@@ -330,7 +333,7 @@ final class Judge {
             log.check(Rule.RECOVERY, truth.copies(mail) >= wanted, "", mail + " has " + truth.copies(mail) + " copies");
         }
         if (!recovered) return;
-        for (SimHost host : world.hosts) {
+        for (SimHost host : world.honestHosts()) {
             log.check(Rule.RECOVERY, host.warnings().isEmpty(), host.machine.name(), "still says " + host.warnings());
         }
     }

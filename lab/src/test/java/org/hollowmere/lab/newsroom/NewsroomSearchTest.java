@@ -8,7 +8,6 @@ import org.hollowmere.lab.faults.Log;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class NewsroomSearchTest {
@@ -32,13 +31,11 @@ class NewsroomSearchTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/two-stories-fail-the-search.md")
     void aDeskIsAnsweredThoughBothHostsHaveForgottenARemoval() throws Exception {
         assertThat(StoryRun.run(RandomStory.draw(12_501_927)).findings()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/two-stories-fail-the-search.md")
     void aSourceIsWarnedOfTheLastHostsRestartsOnlyWithReason() throws Exception {
         assertThat(StoryRun.run(RandomStory.draw(12_505_296)).findings()).isEmpty();
     }

@@ -18,7 +18,9 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
 import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ final class Broadcast<T> {
         T value;
 
         Refusal failure = Refusal.of(Refusal.Reason.UNREACHABLE);
+        boolean hasRefusedARecord;
         long endedAt;
         int tries;
     }
@@ -120,6 +123,8 @@ final class Broadcast<T> {
             HostChannel.Answer answer = call.await(Duration.ZERO);
             attempt.standing = answer.standing();
             attempt.value = null;
+            attempt.hasRefusedARecord = answer.response() instanceof Response.Holdings(List<Holding> each)
+                    && each.stream().anyMatch(it -> it.refusal().isPresent());
             group.onHeard(host);
             attempt.value = reader.read(answer);
         } catch (HostChannel.Declined e) {
@@ -135,6 +140,8 @@ final class Broadcast<T> {
     private boolean hasHadLastWord(Address host) {
         Attempt<T> attempt = attempt(host);
         Standing standing = attempt.standing;
+        // Offering it again could store what the caller is about to be told was refused.
+        if (attempt.value != null && attempt.hasRefusedARecord) return true;
         if (attempt.value != null)
             return standing != null
                     && standing.state() == Standing.State.SERVING

@@ -24,7 +24,8 @@ public record Seating(int seat, int number, Address host, List<Address> formers,
     /** Two copies of the root key may have given the same number to different hosts. */
     public static final Comparator<Seating> ORDER = Comparator.comparingInt(Seating::number)
             .thenComparing(Seating::host)
-            .thenComparing(Seating::terms, Arrays::compare);
+            .thenComparing((a, b) ->
+                    a.seat == b.seat && a.formers.equals(b.formers) ? 0 : Arrays.compare(a.terms(), b.terms()));
 
     private static final int VERSION = 1;
     private static final String LABEL = "store seating";
