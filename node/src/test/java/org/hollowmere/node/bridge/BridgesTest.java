@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,7 +65,7 @@ class BridgesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"UTF-8", "UTF-16LE"})
-    void soDoesOneWithAByteOrderMarkAndQuotes(String charset, @TempDir Path folder) throws Exception {
+    void soDoesOneWithAByteOrderMarkAndQuotes(Charset charset, @TempDir Path folder) throws Exception {
         String proxy = "proxy http://192.0.2.1:3128";
         String text = "\ufeff“" + first + "”\u00a0\r\n" + proxy + "\r\n";
 
