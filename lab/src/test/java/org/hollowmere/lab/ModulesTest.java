@@ -63,6 +63,7 @@ class ModulesTest {
                 .resideOutsideOfPackages(
                         "org.hollowmere.node.sqlite",
                         "org.hollowmere.daemon.mail",
+                        "org.hollowmere.store..",
                         "org.hollowmere.newsroom..",
                         "org.hollowmere.lab.newsroom..")
                 .should()

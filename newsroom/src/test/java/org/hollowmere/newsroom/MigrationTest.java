@@ -119,6 +119,19 @@ class MigrationTest {
     }
 
     @Test
+    void aRosterThatIsOutOfDateIsNotTakenForALoss() throws Exception {
+        copy(2);
+        day += 40;
+        try (FakeNewsroom newsroom = migrate()) {
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            assertThat(newsroom.publish().holders()).hasSize(2);
+            JournalistStore ada = newsroom.unlock(root.resolve("Ada"));
+            assertThat(newsroom.sync(ada)).noneMatch(FakeNewsroom::warnsOfLoss);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("fetched", "reply", "unfetched");
+        }
+    }
+
+    @Test
     void anOnlyHostIsGivenASecond() throws Exception {
         copy(1);
         try (FakeNewsroom newsroom = migrate()) {

@@ -80,7 +80,8 @@ public final class Administration {
         RosterFile file = firstFile(
                 root,
                 List.of(new Founding(Names.tidy(name), 0), renewal),
-                keys.getFirst().view().seatings());
+                keys.getFirst().view().seatings(),
+                today);
         var administration = new Administration(folder, root, file, today);
         folder.create(root, () -> {
             // The third takes its seat when it starts, as a replacement does, so two can begin without it.
@@ -133,7 +134,7 @@ public final class Administration {
             statements.addAll(old.statements(today));
             old.keepRosters();
             var administration =
-                    new Administration(folder, root, firstFile(root, statements, old.seatings(root)), today);
+                    new Administration(folder, root, firstFile(root, statements, old.seatings(root), today), today);
             if (administration.file.seatings().size() == 1) administration.seat(1, false);
             administration.sign(List.of());
         });
@@ -237,9 +238,10 @@ public final class Administration {
         sign(List.of(), today + Math.min(days, Roster.MAX_DAYS + 1), retentionDays);
     }
 
-    private static RosterFile firstFile(Seed root, List<Statement> statements, List<Seating> seatings) throws Problem {
+    private static RosterFile firstFile(Seed root, List<Statement> statements, List<Seating> seatings, int today)
+            throws Problem {
         Roster roster = Roster.of(NewsroomId.of(root), signed(root, statements)).orElseThrow();
-        return new RosterFile(roster, seatings, Optional.empty(), roster.terms().expires(), 0);
+        return new RosterFile(roster, seatings, Optional.empty(), today + DEFAULT_ROSTER_DAYS, 0);
     }
 
     private int seat(int seat, boolean drain) throws Problem {
