@@ -3,7 +3,7 @@ import org.hollowmere.client.Event;
 
 /// Measures how many confirmed messages a second one destination takes, through the sockets of running routers.
 ///
-///     java -cp 'daemon/target/lib/*' scripts/Flood.java plain|mailbox SECONDS BYTES RECEIVER_DATA SENDER_DATA...
+///     java -cp 'daemon/target/lib/*' scripts/Flood.java plain|mailbox|TOKEN_FILE SECONDS BYTES RECEIVER_DATA SENDER_DATA...
 
 static final int IN_FLIGHT_PER_SENDER = 500;
 
@@ -13,7 +13,11 @@ void main(String[] arguments) throws Exception {
     int seconds = Integer.parseInt(arguments[1]);
     byte[] data = new byte[Integer.parseInt(arguments[2])];
     Client receiver = Client.connect(Path.of(arguments[3]));
-    String address = arguments[0].equals("mailbox") ? receiver.openMailbox("flood-box") : receiver.open("flood");
+    String address = switch (arguments[0]) {
+        case "plain" -> receiver.open("flood");
+        case "mailbox" -> receiver.openOneCopyMailbox("flood-box");
+        default -> receiver.openMailbox("flood-hosts", Files.readString(Path.of(arguments[0])));
+    };
     inBackground(() -> acknowledgeAll(receiver));
     for (String sender : List.of(arguments).subList(4, arguments.length)) {
         inBackground(() -> sendForEver(Path.of(sender), address, data));

@@ -19,7 +19,7 @@ class Application:
             if reply["ok"]:
                 application.address = reply["address"]
                 return application
-            if reply["error"] not in ("not_ready", "timeout"):
+            if reply["error"] not in ("not_ready", "timeout", "mailbox_unavailable"):
                 raise SystemExit(f"{router}: {reply['error']}: {reply['hint']}")
             application.close()
 

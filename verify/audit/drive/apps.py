@@ -72,7 +72,8 @@ class Session:
         if not self.connection:
             return False
         self._note("connect", router=app.router.index, name=app.name, behaviour=app.behaviour, mailbox=app.mailbox)
-        reply = await self.connection.ask("open", self._on_open, name=app.name, mailbox=app.mailbox)
+        kind = dict(mailbox=app.mailbox, one_copy=app.mailbox)
+        reply = await self.connection.ask("open", self._on_open, name=app.name, **kind)
         if not reply["ok"]:
             self.connection.close()
             await asyncio.sleep(0.5)

@@ -10,6 +10,7 @@ from asyncio import sleep
 
 from drive.bridges import put_behind_bridges
 from drive.faults.hostile import corrupt
+from drive.hosts import found_hosts, plan_hosts
 from drive.messages import receiver, sender
 from drive.nemeses import torment
 from drive.network import add_distance, nft, put_behind_nat
@@ -71,6 +72,7 @@ async def experiment():
         put_behind_bridges(unlisted[: args.bridged])
     if args.hostile:
         corrupt()
+    await plan_hosts()
     if args.midnight:
         run.epoch = int((86_400 - now() % 86_400 - args.midnight) * 1e9)
     for r in routers:
@@ -79,6 +81,7 @@ async def experiment():
         r.start()
         spawn(watch(r))
     spawn(watch_self())
+    await found_hosts()
     await asyncio.start_server(site, "127.0.0.1", SITE_PORT)
     for r, name in itertools.product(run.ends, ("plain", "box")):
         spawn(receiver(r, name, f"{name}{r.n}"))
@@ -93,6 +96,7 @@ async def experiment():
         spawn(sam_session(r, "STREAM"))
         spawn(sam_session(r, "DATAGRAM"))
     note("loaded", routers=args.routers, prober=run.prober.n, nemesis=args.nemesis, seed=args.seed, plan=args.plan)
+    note("hosts", routers=[r.n for r in run.hosts])
     warm = spawn(sleep(args.warm))
     await until(lambda: all(f"src{r.n}" in address for r in run.ends), 60)
 

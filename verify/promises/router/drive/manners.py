@@ -41,9 +41,10 @@ async def manners():
             async with Conn(b, "fresh") as new:
                 fresh = await new.begin()
                 fact("not-found-after-open", "lookup", code(await conn.call("lookup", address=fresh)), "ok")
+    fact("bad-request", "a new mailbox with no place", code(await a.ask("open", name="nowhere", mailbox=True)), "bad_request")
     fact("bad-request", "name with a path", code(await a.ask("open", name="../x")), "bad_request")
     async with Conn(a, "vault-one") as conn:
-        await conn.begin(name="vault-one", mailbox=True)
+        await conn.begin(name="vault-one", mailbox=True, one_copy=True)
         for op in "open", "delete_mailbox":
             fact("one-reader", op, code(await a.ask(op, name="vault-one", mailbox=True)), "in_use")
     await sleep(1)

@@ -35,7 +35,7 @@ async def receiver(router, name, dest):
     while True:
         acks = asyncio.Queue()
         async with Conn(router, dest, receive, moody=True) as conn:
-            if await conn.begin(name=name, mailbox=name == "box"):
+            if await conn.begin(name=name, mailbox=name == "box", **(run.place if name == "box" else {})):
                 address.setdefault(dest, conn.me)
                 run.away.discard(dest)
                 acking, leave = spawn(acknowledge(conn, acks)), now() + rng.uniform(
@@ -61,8 +61,9 @@ async def sender(router, probing):
     async def message(conn, dest, label, i, size, kind, ended):
         key = keys[dest].pop() if keys[dest] and kind == "chat" and rng.random() < 0.5 else f"k{next(ids)}"
         asked = now()
-        delivered = await conn.send(label, dest, f"{label}/{i}", size, kind, key) == "delivered"
-        if delivered and probing:
+        outcome = await conn.send(label, dest, f"{label}/{i}", size, kind, key)
+        delivered = outcome == "delivered"
+        if probing and (delivered or outcome == "mailbox_unavailable"):
             run.reached[dest] = max(asked, run.reached.get(dest, 0))
         if not delivered:
             ended.append(i)

@@ -41,6 +41,7 @@ class Router:
         self.options += ["--testnet"] * args.testnet + ["--console", str(CONSOLE_PORT + n)]
         self.options += ["--up-kbit", str(args.kbit)] * bool(args.kbit) + ["--log-level", args.log_level]
         self.busy, self.tags, self.wants_reader, self.sam, self.outside = False, set(), False, None, None
+        self.has_lost_mail = False
         self.environment = {"LD_PRELOAD": str(args.out / "shim.so"), "RECORD_KNOBS": f"{self.dir}.knobs"}
         self.dir.mkdir(0o700)
         with open(f"{self.dir}.knobs", "w+b") as file:
@@ -174,7 +175,7 @@ class Conn:
         return future
 
     async def begin(self, **fields):
-        self.me = (await self.call("open", {"to": self.dest, **fields}, **fields)).get("address")
+        self.me = (await self.call("open", {"to": self.dest, **fields, "hosts": "hosts" in fields}, **fields)).get("address")
         return self.me
 
     async def send(self, label, dest, msg, size, kind, key=None, answer=False):

@@ -27,6 +27,7 @@ history, routers, address, sam_keys, ids, now = [], [], {}, {}, itertools.count(
 run = types.SimpleNamespace(
     loading=True, probing=True, tasks=set(), away=set(), conns=set(), reached={}, messages=0, visits=0, epoch=0
 )
+run.hosts, run.place = [], {"one_copy": True}  # Where the mail of each `box` is.
 
 
 def note(kind, **fields):

@@ -27,7 +27,9 @@ async def watch(router):
                 )
                 >> 10,
             )
-        await router.ask("status", {"off_ms": (router.knobs[WALL] - run.epoch) // 1_000_000})
+        status = await router.ask("status", {"off_ms": (router.knobs[WALL] - run.epoch) // 1_000_000})
+        if status.get("mail_host") == "serving" and router.process:
+            router.has_lost_mail = False
 
 
 async def watch_self():

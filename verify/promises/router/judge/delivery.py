@@ -43,9 +43,7 @@ def check_arrivals(h):
     for name, seen in h.shown.items():
         order, stream = [g.seq for g in sorted(seen, key=lambda g: g.at)], h.streams[name]
         skipped = [s for s in stream if s.i < max(order) and s.i not in order]
-        excused = mailbox(stream[0].to) and (
-            h.during("amnesia", seen[0].router, 0, h.end.t) or all(h.stored.get((s.by, s.to, s.key)) for s in skipped)
-        )
+        excused = mailbox(stream[0].to) and all(h.stored.get((s.by, s.to, s.key)) for s in skipped)
         h.need(order == sorted(order) and (not skipped or excused), "order-or-gap", stream[0].msg, order[:40])
 
 

@@ -9,7 +9,10 @@ from judge.rules import MEMORY_MIB, RECOVER_S, RESTART_S
 def check_restarts(h):
     h.restarts = []
     for e, name in itertools.product(h.of["restart"], ("plain", "box")):
-        took = min((s.last.t for s in h.confirmed[f"{name}{e.router}"] if s.asked >= e.t), default=h.end.t) - e.t
+        dest = f"{name}{e.router}"
+        refused = [s for s in h.calls["send"] if s.to == dest and s.result == "mailbox_unavailable"]
+        answered = h.confirmed[dest] + [s for s in refused if h.closed(dest, e.t, s.last.t)]
+        took = min((s.last.t for s in answered if s.asked >= e.t), default=h.end.t) - e.t
         window = e.t + 0.5, e.t + min(took, RESTART_S)
         if (
             h.during(
@@ -57,6 +60,7 @@ def check_recovery(h):
         s
         for s in h.chat
         if h.untouched(DEAD + NET + APP, s.router, home(s.to), s.began - RESTART_S, s.last.t)
+        and (s.result == "delivered" or not h.closed(s.to, s.began, s.last.t))
         and (s.result == "delivered" or h.out(s.asked - RESTART_S, s.last.t) < h.start.routers / 4)
     ]
     judge_share("healthy-messages-fail", [s for s in spared if not h.during("surge", None, s.asked - 30, s.last.t)])

@@ -1,7 +1,10 @@
 """A history, arranged for the rules. The judge sees nothing else."""
 
 import collections
+import itertools
 import re
+
+from judge.rules import RESTART_S
 
 
 DEAD, NET, APP = "down pause twin ", "cut loss all-clocks clock ", "stall mute crash full bad-disk slow-disk "
@@ -43,7 +46,9 @@ class History:
             if e.kind == "span":
                 self.spans[e.what, e.router].append(e)
         self.start, self.end, self.eof = self.of["loaded"][0], self.of["end"][0], {e.conn: e for e in self.of["eof"]}
+        self.hosts = [n for e in self.of["hosts"] for n in e.routers]
         self._follow_sends()
+        self._find_closures()
 
     def _follow_sends(self):
         """Gives each send its outcomes, and what became of it."""
@@ -70,6 +75,30 @@ class History:
         for s in self.calls["send"]:
             if s.result == "delivered":
                 self.confirmed[s.to].append(s)
+
+    def _find_closures(self):
+        """When two hosts were out together. One that has restarted is out until all three have been up for RESTART_S."""
+        faults = [s for n in self.hosts for s in self.during("down pause cut", n, 0, self.end.t) if s.router == n]
+
+        def back_at(fault):
+            back = fault.t + RESTART_S
+            for other in sorted(faults, key=lambda s: s.since) if fault.what == "down" else ():
+                if other.since < back:
+                    back = max(back, other.t + RESTART_S)
+            return back
+
+        self.closures = [
+            (max(a.since, b.since), min(back_at(a), back_at(b)))
+            for a, b in itertools.combinations(faults, 2)
+            if a.router != b.router and max(a.since, b.since) < min(back_at(a), back_at(b))
+        ]
+
+    def has_hosts(self, dest):
+        return bool(self.hosts) and (dest or "").startswith("box")
+
+    def closed(self, dest, since, till):
+        """Whether the faults allow that mailbox's group to have been closed at some time."""
+        return self.has_hosts(dest) and any(a <= till and b >= since for a, b in self.closures)
 
     def need(self, truth, rule, *evidence):
         self.looked[rule] += 1

@@ -1,7 +1,7 @@
 """The order of events, and a true answer to every request."""
 
 
-from judge.history import mailbox
+from judge.history import NET, home, mailbox
 from judge.rules import CODES, OUTCOME_S
 
 
@@ -48,6 +48,21 @@ def check_requests(h):
                 e.hint,
                 h.when(e.t),
             )
+    for s in h.calls["send"]:
+        if s.result == "delivered":
+            kind = "stored" if h.has_hosts(s.to) else "held" if mailbox(s.to) else "acknowledged"
+            h.need(s.last.get("as") == kind, "wrong-kind-of-receipt", s.msg, s.last.get("as"))
+        if s.result == "mailbox_unavailable":
+            since = s.asked - OUTCOME_S
+            h.need(
+                h.closed(s.to, since, s.last.t)
+                or h.during(NET + "pause surge slow-disk", home(s.to), since, s.last.t)
+                or (h.has_hosts(s.to) and h.out(since, s.last.t) >= h.start.routers / 4),
+                "false-unavailable",
+                s.msg,
+                s.to,
+                h.when(s.last.t),
+            )
     names, holders = {}, {}
     for c in h.calls["open"]:
         h.need(c.at < first_event.get(c.conn, c.at + 1), "event-before-reply", "open", c.to)
@@ -64,7 +79,7 @@ def check_requests(h):
         )
         receipts = (
             [s for s in h.confirmed[c.to] if c.asked <= s.asked and s.last.t < c.t - 10]
-            if c.error == "not_ready"
+            if c.error in ("not_ready", "mailbox_unavailable")
             else []
         )
         h.need(

@@ -9,6 +9,7 @@ RULES = {
     "order-or-gap": 4,
     "wrong-bytes-or-ends": 5,
     "receipt-without-ack": 6,
+    "wrong-kind-of-receipt": 6,
     "not-delivered-but-arrived": 7,
     "refused-but-arrived": 7,
     "handed-over-late": 8,
@@ -25,6 +26,7 @@ RULES = {
     "false-peer-restarted": 15,
     "false-in-use": 15,
     "false-storage": 15,
+    "false-unavailable": 15,
     "open-fails-while-online": 16,
     "not-found-after-open": 16,
     "address-changed": 17,
@@ -80,10 +82,10 @@ RULES = {
     "amplifies": 60,
 }  # A rule's name: the promise that it checks.
 
-# Printed as broken, but the exit status ignores them. No mailbox with one copy can pass the first. The other is the first
-# 15 s after a pause that stopped both clocks, which a router cannot notice until it has asked its peers.
-STATED_LIMITS = {"old-disk-forgets", "late-after-stopped-clocks"}
+# Printed as broken, but the exit status ignores them. It is the first 15 s after a pause that stopped both clocks, which a
+# router cannot notice until it has asked its peers.
+STATED_LIMITS = {"late-after-stopped-clocks"}
 
 OUTCOME_S, FRESH_S, RESTART_S, WAKE_S, RECOVER_S, SETTLE_S, MEMORY_MIB = 60, 30, 45, 5, 120, 45, 300
 
-CODES = "bad_request bad_address too_large not_found not_ready no_capacity timeout peer_restarted peer_full stream_closed in_use storage".split()
+CODES = "bad_request bad_address too_large not_found not_ready no_capacity timeout peer_restarted peer_full stream_closed in_use storage mailbox_unavailable".split()

@@ -55,8 +55,8 @@ def selftest():
             },
         )
 
-    def done(t, msg):
-        return event("delivered", t, stream=msg[:-2], seq=int(msg[-1]))
+    def done(t, msg, kind="acknowledged"):
+        return event("delivered", t, stream=msg[:-2], seq=int(msg[-1]), **{"as": kind})
 
     def fail(t, msg, reason="timeout", outcome="unknown"):
         return event("failed", t, stream=msg[:-2], seq=int(msg[-1]), reason=reason, outcome=outcome)
@@ -66,7 +66,7 @@ def selftest():
             send(t, msg, to, **fields),
             got(t + 0.1, msg, to),
             call("ack", t + 0.2, 2, 10, msg=msg),
-            done(t + 0.3, msg),
+            done(t + 0.3, msg, "held" if to == "box10" else "acknowledged"),
         ]
 
     def refused(t):
@@ -142,6 +142,13 @@ def selftest():
         "open-fails-while-online": [
             *(x for n in range(5) for x in whole(30, f"c{n}/0")),
             call("open", 75, 3, 10, asked=20, to="plain10", ok=False, error="not_ready"),
+        ],
+        "wrong-kind-of-receipt": [e("hosts", 0, routers=[1, 2, 3])],
+        "false-unavailable": [
+            e("hosts", 0, routers=[1, 2, 3]),
+            lapse("down", 15, 30, 1),
+            send(20, "c/0", "box10"),
+            fail(21, "c/0", "mailbox_unavailable"),
         ],
         "stuck-application": [lapse("hog", 15, 30), *refused(20)],
         "hung-up-on": [e("eof", 20, conn=7, router=10, by="router")],

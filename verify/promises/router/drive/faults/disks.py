@@ -68,7 +68,7 @@ async def full_disk():
 async def scratch_mailbox(router, name):
     """A mailbox without a reader, and a sender to it."""
     async with Conn(router, name) as conn:
-        address[name] = await conn.begin(name=name, mailbox=True)
+        address[name] = await conn.begin(name=name, mailbox=True, one_copy=True)
     async with Conn(run.prober, "scratch") as conn:
         await conn.begin(publish=False)
         yield conn

@@ -4,6 +4,7 @@ import contextlib
 import shutil
 from asyncio import sleep
 
+from drive.hosts import may_lose_its_disk
 from drive.messages import single
 from drive.state import address, args, evil, now, reached, rng, run, span, spawn, true_ms, until
 
@@ -53,6 +54,8 @@ async def bounce(some, gap=0, each=None, meanwhile=None):
 
 
 def replace_disk(router, source, tag):
+    if not may_lose_its_disk(router):
+        return
     with span("amnesia", router):
         for path in router.dir.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,12 +70,21 @@ public final class Client implements Closeable {
     }
 
     /**
-     * Like {@link #open}, but the destination stays up without us, and keeps its messages until we acknowledge them.
+     * Like {@link #open}, but the destination stays up without us, and keeps its messages until we acknowledge them. They
+     * are on the group of hosts that the token names. With the same keys and token, any router opens it again.
      */
+    public String openMailbox(String name, String token) throws IOException {
+        return openMailboxWith("name", name, "hosts", token);
+    }
+
+    /** Opens a mailbox whose messages are on the router's disk alone, and are lost with it. */
+    public String openOneCopyMailbox(String name) throws IOException {
+        return openMailboxWith("name", name, "one_copy", true);
+    }
+
+    /** Opens a mailbox that the router has already, wherever its messages are. */
     public String openMailbox(String name) throws IOException {
-        readsMailbox = true; // Before the first message, which another thread may take.
-        return await(request("open", "name", name, "mailbox", true, "credit", MAILBOX_CREDIT))
-                .text("address");
+        return openMailboxWith("name", name);
     }
 
     /** Opens a destination that is used once and never published: it can start streams, and receive answers on them. */
@@ -176,6 +186,12 @@ public final class Client implements Closeable {
     public void close() throws IOException {
         inbox.end(new IOException("the connection was closed"));
         channel.close();
+    }
+
+    private String openMailboxWith(Object... fields) throws IOException {
+        readsMailbox = true; // Before the first message, which another thread may take.
+        var all = Stream.concat(Stream.of(fields), Stream.of("mailbox", true, "credit", MAILBOX_CREDIT));
+        return await(request("open", all.toArray())).text("address");
     }
 
     /** Waits here rather than in the socket, where an {@code ack} that the peer needs would be stuck behind it. */

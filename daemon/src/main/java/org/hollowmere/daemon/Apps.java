@@ -1,7 +1,6 @@
 package org.hollowmere.daemon;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -58,8 +57,8 @@ final class Apps {
     private static void offer(Service service, DataDirectory directory, Sites sites) throws Problem {
         Seed keys = directory.destinationKeys(service.name());
         String what = "Cannot serve '" + service.name() + "': ";
-        // A mailbox is still being loaded, and has not taken its keys yet.
-        if (Files.exists(directory.mailFile(service.name())) || sites.isTaken(keys, service)) {
+        // A mailbox that is offline has not taken its keys.
+        if (directory.isMailbox(service.name()) || sites.isTaken(keys, service)) {
             throw new Problem(what + "a mailbox or another service has that name.", "Choose another name.");
         }
         try {

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -82,10 +83,23 @@ public final class Daemon implements AutoCloseable {
         mailboxes.restore();
         Sites sites = Apps.start(settings.apps(), role.maxAddresses(), loop, directory, memory, crypto);
         Optional<NewsroomHost> host = openNewsroomHost(settings.apps());
+        Optional<MailHost> mailHost = openMailHost(settings.apps());
         Supplier<List<String>> hostWarnings =
-                () -> host.map(NewsroomHost::warnings).orElse(List.of());
+                () -> Stream.of(host.map(NewsroomHost::warnings), mailHost.map(MailHost::warnings))
+                        .flatMap(warnings -> warnings.orElse(List.of()).stream())
+                        .toList();
         parts.push(ApiServer.open(
-                new Services(loop, directory, disk, arrivals, mailboxes, sites, hostWarnings, role, settings.testnet()),
+                new Services(
+                        loop,
+                        directory,
+                        disk,
+                        arrivals,
+                        mailboxes,
+                        sites,
+                        hostWarnings,
+                        () -> mailHost.map(MailHost::state),
+                        role,
+                        settings.testnet()),
                 memory));
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
@@ -181,6 +195,13 @@ public final class Daemon implements AutoCloseable {
                     directory.root().resolve("newsroom/notified"));
             parts.push(notifier.start(host)::interrupt);
         }
+        return Optional.of(host);
+    }
+
+    private Optional<MailHost> openMailHost(AppSettings apps) throws Problem {
+        if (apps.mailHost() == null) return Optional.empty();
+        var host = new MailHost(apps.mailHost(), (long) apps.mailHostQuotaMib() << 20, directory, loop);
+        parts.push(host);
         return Optional.of(host);
     }
 

@@ -44,7 +44,7 @@ class FailStopIT {
             source.openThrowaway();
             String address;
             try (Client reader = NETWORK.connect(VICTIM)) {
-                address = reader.openMailbox("box");
+                address = reader.openOneCopyMailbox("box");
                 var _ = source.send("before", address, Probe.make(0, 100));
                 Events.next(source, Event.Delivered.class);
 

@@ -22,7 +22,7 @@ class Ipv6IT {
         hollowmere("testnet", "up", "--routers", 10, "--ipv6", "--dir", net).succeeded();
         try (Client receiver = Client.connect(net.resolve("9"));
                 Client sender = Client.connect(net.resolve("8"))) {
-            String address = receiver.openMailbox("desk");
+            String address = receiver.openOneCopyMailbox("desk");
             sender.openThrowaway();
             Client.await(sender.send("large", address, Probe.make(6, 300_000)));
             assertThat(Probe.verify(Events.next(receiver, Event.Message.class).data()))

@@ -45,7 +45,7 @@ class OperatingIT {
         try (Run router = join("--up-kbit=2000");
                 Client newsroom = NETWORK.connect(NEWSROOM)) {
             router.awaitLine("Joined");
-            String address = newsroom.openMailbox("bulk");
+            String address = newsroom.openOneCopyMailbox("bulk");
             try (Client source = Client.connect(work)) {
                 source.openThrowaway();
                 long start = System.nanoTime();

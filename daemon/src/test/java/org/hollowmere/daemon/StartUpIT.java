@@ -40,7 +40,7 @@ class StartUpIT {
                 Run.start(logClasses, "router", "--testnet", "--floodfill", "--listen", listen, "--data", data)) {
             router.awaitLine("Started on UDP port");
             try (var wire = new Wire(data)) {
-                wire.say("{'id':1,'op':'open','name':'box','mailbox':true}");
+                wire.say("{'id':1,'op':'open','name':'box','mailbox':true,'one_copy':true}");
 
                 for (String name : List.of("picocli.CommandLine", "org.sqlite.core.NativeDB")) {
                     assertThat(router.awaitLine(" " + name + " source:")).contains("shared objects file");
@@ -58,7 +58,7 @@ class StartUpIT {
                 Run.start(options, "router", "--testnet", "--floodfill", "--listen", listen, "--data", data)) {
             router.awaitLine("Started on UDP port");
             try (var wire = new Wire(data)) {
-                wire.say("{'id':1,'op':'open','name':'box','mailbox':true}");
+                wire.say("{'id':1,'op':'open','name':'box','mailbox':true,'one_copy':true}");
                 router.awaitLine(" org.sqlite.jdbc4.JDBC4Statement source:");
             }
         }

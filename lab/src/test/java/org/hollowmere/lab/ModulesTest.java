@@ -62,7 +62,7 @@ class ModulesTest {
                 .that()
                 .resideOutsideOfPackages(
                         "org.hollowmere.node.sqlite",
-                        "org.hollowmere.daemon.mail",
+                        "org.hollowmere.daemon.mail..",
                         "org.hollowmere.newsroom..",
                         "org.hollowmere.lab.newsroom..")
                 .should()

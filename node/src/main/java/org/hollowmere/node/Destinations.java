@@ -38,7 +38,7 @@ public final class Destinations implements Opener {
     private final Host router;
     private final LongPredicate hasPassed;
     private final Map<Seed, Hosted> online = new HashMap<>();
-    /** The addresses that are published, or have a place kept for them. */
+    /** The addresses that are published. */
     private final Set<Seed> places = new HashSet<>();
 
     private int maxAddresses = RouterConfig.SHARED_MEMORY;
@@ -77,15 +77,15 @@ public final class Destinations implements Opener {
         maxAddresses = count;
     }
 
-    /** Keeps one of the limited places for an address until it is opened or {@linkplain #release released}. */
-    public void reserve(Seed keys) throws Refused {
+    /** Takes one of the limited places for published addresses. */
+    private void reserve(Seed keys) throws Refused {
         if (maxAddresses == RouterConfig.SHARED_MEMORY || places.contains(keys)) return;
         if (isAtAddressLimit()) throw new Refused(Reason.NO_CAPACITY);
         places.add(keys);
     }
 
     /** Has no effect on an address that is published. */
-    public void release(Seed keys) {
+    private void release(Seed keys) {
         Hosted hosted = online.get(keys);
         if (hosted == null || !hosted.published) places.remove(keys);
     }

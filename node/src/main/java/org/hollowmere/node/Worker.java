@@ -2,13 +2,15 @@ package org.hollowmere.node;
 
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A thread for blocking disk work, so that the router's thread never blocks. Callers bound their own jobs. */
-public final class Worker {
+public final class Worker implements Executor {
     /** A job with no result. */
     @FunctionalInterface
     public interface Chore {
@@ -19,9 +21,22 @@ public final class Worker {
     private final ExecutorService thread;
 
     public Worker(String name, RouterLoop loop) {
+        this(Executors.newSingleThreadExecutor(threads(name)), loop);
+    }
+
+    private Worker(ExecutorService thread, RouterLoop loop) {
         this.loop = loop;
-        thread = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(name).daemon().factory());
+        this.thread = thread;
+    }
+
+    /** One whose jobs each get a thread, and so keep no order. */
+    public static Worker sideBySide(String name, RouterLoop loop) {
+        return new Worker(Executors.newCachedThreadPool(threads(name)), loop);
+    }
+
+    @Override
+    public void execute(Runnable job) {
+        thread.execute(job);
     }
 
     /** Jobs run in order. One of the two callbacks follows, on the router's thread. */
@@ -50,5 +65,9 @@ public final class Worker {
     public boolean finish(Duration timeout) throws InterruptedException {
         thread.shutdown();
         return thread.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static ThreadFactory threads(String name) {
+        return Thread.ofPlatform().name(name).daemon().factory();
     }
 }

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.api;
 
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -9,7 +8,10 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.Mailbox;
+import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.node.Budget;
@@ -132,12 +134,14 @@ final class ApiSession {
             throw Rejection.badRequest("A mailbox needs a name, and must publish.");
         }
 
+        Placement placement = placement(request, mailbox);
+
         var attempt = new PendingOpen(request.reply(), services.loop(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
             bindDirect(attempt, Seed.generate(new SecureRandom()), publish);
         } else if (mailbox) {
-            openMailbox(name, attempt, credit);
+            openMailbox(name, placement, attempt, credit);
         } else {
             withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish));
         }
@@ -165,6 +169,22 @@ final class ApiSession {
         }
     }
 
+    private static Placement placement(ApiRequest request, boolean mailbox) throws Rejection {
+        boolean oneCopy = request.flag("one_copy", false);
+        boolean hosts = request.has("hosts");
+        if (!mailbox && (hosts || oneCopy))
+            throw Rejection.badRequest("\"hosts\" and \"one_copy\" need \"mailbox\": true.");
+        if (hosts && oneCopy) throw Rejection.badRequest("A mailbox has \"hosts\" or \"one_copy\", and not both.");
+        if (!hosts && request.flag("salvage", false)) return new Placement.Salvage();
+        if (!hosts) return oneCopy ? Placement.ONE_COPY : Placement.AS_BEFORE;
+        try {
+            return new Placement.Hosts(Token.parse(request.text("hosts")));
+        } catch (Malformed e) {
+            throw Rejection.badRequest("\"hosts\" is not a token: " + e.getMessage()
+                    + ". Give the text that `hollowmere mail-hosts token` wrote.");
+        }
+    }
+
     private void withKeysOf(String name, PendingOpen attempt, Consumer<Seed> use) {
         Consumer<Seed> onRead = keys -> {
             if (services.mailboxes().isLoading(name)) attempt.fail(nameOfAMailbox());
@@ -178,7 +198,7 @@ final class ApiSession {
     }
 
     private Seed keysOf(String name) throws Problem, Rejection {
-        if (Files.exists(services.directory().mailFile(name))) throw nameOfAMailbox();
+        if (services.directory().isMailbox(name)) throw nameOfAMailbox();
         return services.directory().destinationKeys(name);
     }
 
@@ -205,14 +225,14 @@ final class ApiSession {
     }
 
     /** A reader that has left, or only shut its output, goes after the others that have waited for the mailbox to load. */
-    private void openMailbox(String name, PendingOpen attempt, long credit) {
+    private void openMailbox(String name, Placement placement, PendingOpen attempt, long credit) {
         Consumer<Exception> fail = failure -> attempt.fail(Rejection.of(failure));
         Consumer<Mailbox> bind = mailbox -> bindMailbox(attempt, mailbox, credit);
         Consumer<Mailbox> bindInTurn = mailbox -> {
             if (attempt.isAnswered() || !hasInputEnded.getAsBoolean()) bind.accept(mailbox);
-            else services.loop().defer(() -> services.mailboxes().open(name, bind, fail));
+            else services.loop().defer(() -> services.mailboxes().open(name, placement, bind, fail));
         };
-        services.mailboxes().open(name, bindInTurn, fail);
+        services.mailboxes().open(name, placement, bindInTurn, fail);
     }
 
     private void bindMailbox(PendingOpen attempt, Mailbox mailbox, long credit) {
@@ -222,12 +242,15 @@ final class ApiSession {
             onUnblocked.run();
             return;
         }
-        binding = new MailboxBinding(mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp);
+        var reader =
+                new MailboxBinding(mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp);
+        binding = reader;
         // If a new stream took the label of stored mail, an ack for one stream could delete the other's messages.
         readingLabels = true;
         mailbox.findReadersLabels(LabelledStreams.REMEMBERED_LABELS, labels -> {
             labels.forEach(labelledStreams::retire);
             readingLabels = false;
+            reader.onReadable();
             onUnblocked.run();
         });
     }

@@ -12,7 +12,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.daemon.mail.StreamLabels;
+import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;

@@ -11,9 +11,9 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.mail.MailboxCursor;
 import org.hollowmere.daemon.mail.Reader;
-import org.hollowmere.daemon.mail.StoredMessage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.node.Reactor;
-import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that reads a mailbox, and may send from it. The mailbox outlives it. */
@@ -30,6 +30,9 @@ final class MailboxBinding implements DestinationBinding, Reader {
     private final Timer retry;
     /** How many more bytes the reader will take. The last read may overdraw it. */
     private long credit;
+
+    private boolean isReachable;
+    private boolean isReadable;
 
     MailboxBinding(
             Mailbox mailbox,
@@ -68,7 +71,13 @@ final class MailboxBinding implements DestinationBinding, Reader {
         });
         if (!taken)
             throw Rejection.of(
-                    Reason.NO_CAPACITY, "Too many acknowledgements are waiting to be written to disk. Send it again.");
+                    Reason.NO_CAPACITY, "Too many acknowledgements are waiting to be stored. Send it again.");
+    }
+
+    /** The mailbox's storage has answered. */
+    void onReadable() {
+        isReadable = true;
+        if (isReachable) onReady();
     }
 
     void grant(long bytes) {
@@ -93,7 +102,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
     }
 
     @Override
-    public boolean onStoredMessage(StoredMessage stored, boolean again) {
+    public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
         Map<String, Object> line = Json.object(
                 "event",
                 "message",
@@ -106,20 +115,26 @@ final class MailboxBinding implements DestinationBinding, Reader {
                 "data",
                 stored.data());
         if (again) line.put("again", true);
-        boolean taken = outputQueue.addStoredMessage(line, stored.data());
-        if (taken) credit -= stored.data().length + Client.BYTES_PER_MESSAGE;
+        int cost = stored.data().length + Client.BYTES_PER_MESSAGE;
+        boolean taken = outputQueue.addStoredMessage(line, stored.data(), () -> {
+            putBack.run();
+            retry.after(RETRY_MILLIS);
+            grant(cost);
+        });
+        if (taken) credit -= cost;
         else retry.after(RETRY_MILLIS);
         return taken;
     }
 
     @Override
-    public void onStopped(Problem problem) {
+    public void onStopped(StorageFailure why) {
+        Rejection rejection = Rejection.of(why);
         if (!pendingOpen.isAnswered()) {
-            pendingOpen.fail(Rejection.of(problem));
+            pendingOpen.fail(rejection);
             return;
         }
         hangUp.run(); // This ends its streams, whose events come first.
-        outputQueue.event("stopped", "error", "storage", "hint", problem.what() + " " + problem.hint());
+        outputQueue.event("stopped", "error", rejection.code(), "hint", rejection.hint(null));
     }
 
     @Override
@@ -130,7 +145,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public void onReady() {
-        if (pendingOpen.isAnswered()) return;
+        isReachable = true;
+        if (!isReadable || pendingOpen.isAnswered()) return;
         pendingOpen.succeedWith(
                 "address", mailbox.destination().address().revealText(), "unbroken_since", mailbox.unbrokenSince());
         mailbox.restoredWarning().ifPresent(warning -> outputQueue.event("restored", "hint", warning));

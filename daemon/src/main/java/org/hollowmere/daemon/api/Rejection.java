@@ -8,6 +8,9 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,16 @@ final class Rejection extends Exception {
             case Refusal refusal -> new Rejection(refusal.code(), refusal.hint());
             case Mailboxes.InUse _ -> taken();
             case Mailboxes.NotEmpty _ -> inUse("The mailbox is not empty. Read and acknowledge its messages first.");
+            case Placement.Unsuitable unsuitable -> badRequest(String.valueOf(unsuitable.getMessage()));
+            case StorageFailure it
+            when it.kind() == Kind.UNAVAILABLE ->
+                of(
+                        Reason.MAILBOX_UNAVAILABLE,
+                        it.problem().what() + " " + it.problem().hint());
+            case StorageFailure it
+            when it.kind() == Kind.LATE ->
+                of(Reason.NO_CAPACITY, it.problem().what() + " " + it.problem().hint());
+            case StorageFailure it -> of(it.problem());
             case Problem problem -> new Rejection("storage", problem.what() + " " + problem.hint());
             default -> new Rejection("storage", "The router's disk failed (" + failure.getMessage() + "). Is it full?");
         };

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.mail.Mailboxes;
@@ -19,5 +20,6 @@ public record Services(
         Mailboxes mailboxes,
         Sites sites,
         Supplier<List<String>> hostWarnings,
+        Supplier<Optional<String>> mailHostState,
         Role role,
         boolean testnet) {}

@@ -52,6 +52,7 @@ final class StatusReport {
                 "destinations",
                 destinations.stream().map(StatusReport::destination).toList());
         report.put("mailboxes", mailboxes.names());
+        services.mailHostState().get().ifPresent(state -> report.put("mail_host", state));
         report.put("warnings", warnings);
         report.put("counters", counters);
         return report;

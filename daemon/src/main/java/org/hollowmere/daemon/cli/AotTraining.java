@@ -58,7 +58,7 @@ public final class AotTraining {
 
         try (Client receiver = Client.connect(network.routers().getLast().data());
                 Client sender = Client.connect(Path.of(data))) {
-            String address = receiver.openMailbox("receiver");
+            String address = receiver.openOneCopyMailbox("receiver");
             sender.openThrowaway();
             Client.await(sender.send("stream", address, new byte[20_000]));
             for (Event event = receiver.poll(TIMEOUT); event != null; event = receiver.poll(TIMEOUT)) {

@@ -105,6 +105,19 @@ final class AppOptions {
             description = "When to run it: 0 to 23, in UTC (default: ${DEFAULT-VALUE}).")
     private int newsroomNotifyHour = Notifier.DEFAULT_HOUR;
 
+    @Option(
+            names = "--mail-host",
+            paramLabel = "FILE",
+            description = "Be one of a group's mail hosts, with a key file from `hollowmere mail-hosts`.")
+    private @Nullable Path mailHost;
+
+    @Option(
+            names = "--mail-host-quota-mib",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "How much a mail host holds before it refuses new mail, in MiB (default: ${DEFAULT-VALUE}).")
+    private int mailHostQuotaMib = AppSettings.DEFAULT_MAIL_HOST_QUOTA_MIB;
+
     AppSettings settings() {
         return new AppSettings(
                 socks,
@@ -116,7 +129,9 @@ final class AppOptions {
                 newsroomRelay,
                 newsroomQuotaMib,
                 newsroomNotify,
-                newsroomNotifyHour);
+                newsroomNotifyHour,
+                mailHost,
+                mailHostQuotaMib);
     }
 
     static final class Port implements ITypeConverter<Integer> {

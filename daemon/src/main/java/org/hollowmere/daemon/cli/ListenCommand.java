@@ -2,13 +2,18 @@ package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.Refusal;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.node.problem.Problem;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,18 +30,36 @@ final class ListenCommand extends ClientCommand {
     /** A stranger's text must not be able to drive the terminal, or to reorder what it shows. */
     private static final Pattern UNSAFE = Pattern.compile("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069&&[^\\n\\t]]");
 
+    private static final int LONGEST_TOKEN_FILE = 64 << 10;
+
     @Parameters(
             paramLabel = "NAME",
             description = "Your own name for the address. The same name keeps the same address.")
     private String name;
 
     // Keeps the address online, and its mail on disk, while nothing listens. The gain was not measured. Off because
-    // it writes messages to the disk, and a receipt then means stored and not read. Turn it on for a reader that is
+    // it writes messages to disks, and a receipt then means stored and not read. Turn it on for a reader that is
     // often away. See journal/decisions/socket-and-mailboxes.md and journal/bugs/mailbox-one-copy.md.
     @Option(
             names = "--mailbox",
-            description = "Keep the address online, and store its messages on disk, while no application listens.")
+            description =
+                    "Keep the address online, and store its messages, while no application listens. A new mailbox needs --hosts or --one-copy.")
     private boolean mailbox;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "FILE",
+            description =
+                    "Be a mailbox whose messages are on a group of mail hosts. The file has a token from their operator.")
+    private @Nullable Path hosts;
+
+    // Needs no hosts, and saves each receipt a round trip. Off because the mail is lost with this disk. Turn it on
+    // where
+    // senders can send everything again. See journal/decisions/mailboxes-on-the-store.md.
+    @Option(
+            names = "--one-copy",
+            description = "Be a mailbox whose messages are on this disk alone, and are lost with it.")
+    private boolean oneCopy;
 
     @Option(
             names = "--count",
@@ -48,7 +71,8 @@ final class ListenCommand extends ClientCommand {
     @Override
     void talkTo(Client router) throws IOException, Problem {
         output.progress("Building tunnels and publishing the address...");
-        String address = mailbox ? router.openMailbox(name) : router.open(name);
+        mailbox |= oneCopy || hosts != null;
+        String address = open(router);
         output.show(Json.object("ok", true, "address", address), address);
         output.progress("Listening. Others can run: hollowmere send " + address + " 'Hello'");
 
@@ -67,6 +91,34 @@ final class ListenCommand extends ClientCommand {
                 String outcome = mailbox ? "The mailbox may show this message again" : "The sender will get no receipt";
                 output.progress("(" + outcome + ": " + e.code() + ".)");
             }
+        }
+    }
+
+    private String open(Client router) throws IOException, Problem {
+        if (hosts != null && oneCopy)
+            throw new Problem("A mailbox has hosts or one copy, and not both.", "Leave out --one-copy.");
+        if (hosts != null) return router.openMailbox(name, token(hosts));
+        if (oneCopy) return router.openOneCopyMailbox(name);
+        if (!mailbox) return router.open(name);
+        try {
+            return router.openMailbox(name);
+        } catch (Refusal e) {
+            if (!e.hint().contains("one_copy")) throw e;
+            throw new Problem(
+                    "A new mailbox must say where its mail is kept.",
+                    "Add --hosts FILE, with a token from the operator of a group of mail hosts. Or add --one-copy, and its mail is lost with this disk.");
+        }
+    }
+
+    private static String token(Path file) throws Problem {
+        String hint = "Give --hosts the file that `hollowmere mail-hosts token` wrote.";
+        try (var in = Files.newInputStream(file)) {
+            return Token.parse(new String(in.readNBytes(LONGEST_TOKEN_FILE), StandardCharsets.ISO_8859_1))
+                    .revealText();
+        } catch (IOException e) {
+            throw Problem.cannot("read the token in " + file, e, hint);
+        } catch (Malformed e) {
+            throw new Problem(file + " is not a token: " + e.getMessage() + ".", hint);
         }
     }
 

@@ -33,6 +33,7 @@ public final class Main {
             TipCommand.class,
             DeskCommand.class,
             NewsroomCommand.class,
+            MailHostsCommand.class,
             RouterCommand.class,
             CardCommand.class,
             BridgeCommand.class,

@@ -9,6 +9,7 @@ import org.hollowmere.client.Json;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.daemon.testnet.TestnetBridge;
+import org.hollowmere.daemon.testnet.TestnetMailHosts;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Command;
@@ -53,6 +54,13 @@ final class TestnetCommand {
             // gain was not measured. See journal/decisions/bridges.md.
             @Option(names = "--bridge", description = "Also run a bridge, and write its card to DIR/bridge.")
                     boolean withBridge,
+            // Saves founding a group by hand. Off because most tests need none. Turn it on to try mailboxes with hosts.
+            // The gain was not measured. See journal/decisions/mailboxes-on-the-store.md.
+            @Option(
+                            names = "--mail-hosts",
+                            description =
+                                    "Also found a group of mail hosts on the last three routers, with a token in DIR/mail-token.")
+                    boolean withMailHosts,
             @Mixin Options options)
             throws Problem {
         Testnet network =
@@ -60,9 +68,12 @@ final class TestnetCommand {
         System.err.println("Starting " + size + " routers...");
         var newsroom = new TestnetNewsroom(network);
         if (withNewsroom) newsroom.plan();
+        var mailHosts = new TestnetMailHosts(network);
+        if (withMailHosts) mailHosts.plan();
         network.up(options.forRouters(), _ -> {});
         if (withNewsroom) newsroom.open();
         if (withBridge) new TestnetBridge(network).up();
+        if (withMailHosts) mailHosts.open();
         System.out.printf(
                 "%d routers are up. Try: hollowmere status --data %s%n",
                 size, network.routers().getLast().data());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param allowedUsers who may use SOCKS and SAM, besides the router's own user
  * @param newsroomHost the file with the host key, if the router is one of a newsroom's hosts
+ * @param mailHost the same, for a group of mail hosts
  * @param newsroomRelay whether such a router relays for others all the same
  */
 public record AppSettings(
@@ -23,8 +24,11 @@ public record AppSettings(
         boolean newsroomRelay,
         int newsroomQuotaMib,
         @Nullable String newsroomNotify,
-        int newsroomNotifyHour) {
+        int newsroomNotifyHour,
+        @Nullable Path mailHost,
+        int mailHostQuotaMib) {
     public static final int DEFAULT_NEWSROOM_QUOTA_MIB = 51_200;
+    public static final int DEFAULT_MAIL_HOST_QUOTA_MIB = 51_200;
     public static final AppSettings NONE = new AppSettings(
             null,
             null,
@@ -35,13 +39,13 @@ public record AppSettings(
             false,
             DEFAULT_NEWSROOM_QUOTA_MIB,
             null,
-            Notifier.DEFAULT_HOUR);
+            Notifier.DEFAULT_HOUR, null, DEFAULT_MAIL_HOST_QUOTA_MIB);
 
     boolean needDestinations() {
         return socksPort != null || publishAddresses();
     }
 
     boolean publishAddresses() {
-        return samPort != null || !services.isEmpty() || newsroomHost != null;
+        return samPort != null || !services.isEmpty() || newsroomHost != null || mailHost != null;
     }
 }

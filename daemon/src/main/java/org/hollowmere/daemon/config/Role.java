@@ -54,6 +54,7 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
     /** Whether it holds a destination's keys, or a newsroom's mail. */
     public static boolean hasAddresses(DataDirectory directory) throws Problem {
         return !directory.destinationNames().isEmpty()
+                || Files.exists(directory.mailHostFolder())
                 || Files.exists(directory.root().resolve("newsroom/host.db"));
     }
 

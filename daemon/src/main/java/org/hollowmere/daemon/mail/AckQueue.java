@@ -1,91 +1,103 @@
 package org.hollowmere.daemon.mail;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.hollowmere.daemon.mail.MailboxCursor.Receipt;
-import org.hollowmere.node.Worker;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Takes a mailbox's acks to the disk with group commit, even after their reader has left. Each step of a {@link Removal}
- * is a job of its own, so that acks are answered and new mail is stored in between.
- */
+/** Takes a mailbox's acks to its storage with group commit, even after their reader has left. */
 final class AckQueue {
     private static final int MAX_WAITING = 65_536;
 
     private static final class Batch {
-        final List<MailStore.Ack> acks = new ArrayList<>();
+        final Map<String, Long> acks = new LinkedHashMap<>();
         final List<Receipt> receipts = new ArrayList<>();
         final List<Runnable> afterwards = new ArrayList<>();
         long shownUpTo;
-        int settled;
-
-        void settle(int upTo, @Nullable Exception failure) {
-            while (settled < upTo) receipts.get(settled++).onSettled(failure);
-        }
+        boolean isWanted;
     }
 
-    private final Worker diskWorker;
-    private final MailStore store;
-    private final Consumer<Exception> onTrouble;
-    private @Nullable Batch atDisk;
+    private final StorageJobs jobs;
+    private final LongSupplier networkTime;
+    private final BooleanSupplier isTimeCertain;
+    private boolean isSweeping;
+    private @Nullable Batch atWork;
     private Batch waiting = new Batch();
-    private boolean stopped;
 
-    AckQueue(Worker diskWorker, MailStore store, Consumer<Exception> onTrouble) {
-        this.diskWorker = diskWorker;
-        this.store = store;
-        this.onTrouble = onTrouble;
+    AckQueue(StorageJobs jobs, LongSupplier networkTime, BooleanSupplier isTimeCertain) {
+        this.isTimeCertain = isTimeCertain;
+        this.jobs = jobs;
+        this.networkTime = networkTime;
     }
 
     /** False, and nothing happens, if too many are waiting. */
-    boolean add(MailStore.Ack ack, long shownUpTo, Receipt receipt) {
-        if (waiting.acks.size() >= MAX_WAITING) return false;
-        waiting.acks.add(ack);
+    boolean add(String stream, long seq, long shownUpTo, Receipt receipt) {
+        if (waiting.receipts.size() >= MAX_WAITING) return false;
+        waiting.acks.merge(stream, seq, Math::max);
         waiting.receipts.add(receipt);
         waiting.shownUpTo = shownUpTo;
-        proceed();
+        eraseSpent();
         return true;
     }
 
-    /** Runs an action once the acks that were added so far have succeeded, failed or been dropped. */
+    /** Erases what needs no ack, such as a message that repeats another. */
+    void eraseSpent() {
+        waiting.isWanted = true;
+        proceed();
+    }
+
+    /** Runs an action once the acks that were added so far have succeeded or failed. */
     void afterPending(Runnable action) {
-        Batch last = waiting.acks.isEmpty() ? atDisk : waiting;
+        Batch last = waiting.isWanted ? waiting : atWork;
         if (last == null) action.run();
         else last.afterwards.add(action);
     }
 
-    /** Nothing more goes to the disk. */
-    void stop() {
-        stopped = true;
-    }
-
     private void proceed() {
-        if (atDisk != null || waiting.acks.isEmpty()) return;
+        if (atWork != null || !waiting.isWanted) return;
         Batch batch = waiting;
-        atDisk = batch;
+        atWork = batch;
         waiting = new Batch();
-        step(batch, new Removal(batch.acks, batch.shownUpTo));
+        long time = networkTime.getAsLong();
+        jobs.run(
+                store -> {
+                    store.remove(batch.acks, batch.shownUpTo, time);
+                    return batch;
+                },
+                _ -> settle(batch, null),
+                failure -> settle(batch, failure));
     }
 
-    private void step(Batch batch, Removal removal) {
-        if (stopped || batch.settled == batch.acks.size()) {
-            atDisk = null;
-            batch.afterwards.forEach(Runnable::run);
-            proceed();
-            return;
+    private void settle(Batch batch, @Nullable Exception failure) {
+        batch.receipts.forEach(receipt -> receipt.onSettled(failure));
+        atWork = null;
+        batch.afterwards.forEach(Runnable::run);
+        if (failure == null) {
+            if (!isSweeping && isTimeCertain.getAsBoolean()) sweep();
+        } else if (atWork == null && waiting.isWanted && StorageFailure.is(failure, Kind.UNAVAILABLE)) {
+            Batch next = waiting; // After a second wait for the hosts, its replies could be late.
+            waiting = new Batch();
+            settle(next, failure);
         }
-        diskWorker.run(
-                () -> store.removeSome(removal),
-                acksDone -> {
-                    batch.settle(acksDone, null);
-                    step(batch, removal);
+        proceed();
+    }
+
+    /** Beside the acks, so that none waits for it. */
+    private void sweep() {
+        isSweeping = true;
+        long time = networkTime.getAsLong();
+        jobs.run(
+                store -> {
+                    store.sweep(time);
+                    return store;
                 },
-                failure -> {
-                    batch.settle(batch.acks.size(), failure);
-                    onTrouble.accept(failure);
-                    step(batch, removal);
-                });
+                _ -> isSweeping = false,
+                _ -> isSweeping = false);
     }
 }

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import org.hollowmere.daemon.mail.MailStore.Verdict;
+import org.hollowmere.daemon.mail.box.MailStore.Verdict;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,13 +21,15 @@ final class FullMailboxWarning {
     private static final List<Verdict> REFUSALS = List.of(Verdict.DISK_FULL, Verdict.OVER_QUOTA, Verdict.TOO_MANY_KEYS);
 
     private final String mailbox;
+    private final boolean hasHosts;
     private final LongSupplier clock;
     private Verdict lastRefusal = Verdict.OVER_QUOTA;
     private long lastAt;
     private long shownUntil = Long.MIN_VALUE;
     private long nextLogAt = Long.MIN_VALUE;
 
-    FullMailboxWarning(String mailbox, LongSupplier clock) {
+    FullMailboxWarning(String mailbox, boolean hasHosts, LongSupplier clock) {
+        this.hasHosts = hasHosts;
         this.mailbox = mailbox;
         this.clock = clock;
     }
@@ -51,11 +53,16 @@ final class FullMailboxWarning {
     }
 
     private String advice() {
+        String raise = hasHosts ? "open it with a token that has a larger quota." : "raise --mail-quota-mib.";
         return switch (lastRefusal) {
-            case DISK_FULL -> "Its disk was full, or could not be written. Free some space on it.";
+            case DISK_FULL ->
+                hasHosts
+                        ? "Its hosts were full, or could not write. Tell their operator."
+                        : "Its disk was full, or could not be written. Free some space on it.";
             case TOO_MANY_KEYS ->
-                "It had no room for more keys, which it keeps for 8 days, so it took only a few new ones from each sender. Raise --mail-quota-mib.";
-            default -> "It had reached its quota. Read its mail, or raise --mail-quota-mib.";
+                "It had no room for more keys, which it keeps for 8 days, so it took only a few new ones from each sender. To give it more, "
+                        + raise;
+            default -> "It had reached its quota. Read its mail, or " + raise;
         };
     }
 }

@@ -3,68 +3,79 @@ package org.hollowmere.daemon.mail;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.daemon.mail.MailStore.Verdict;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.mail.MailFiles.Plan;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.MailStore.Verdict;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.Worker;
-import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
-/** A destination that stays up without an application, and keeps messages on disk until one acknowledges them. */
+/**
+ * A destination that stays up without an application, and keeps messages until one acknowledges them. While it cannot reach
+ * its storage it refuses mail, and says so.
+ */
 public final class Mailbox implements Destination.Listener {
-    /** What must be loaded from disk before a mailbox can go online. */
-    record Contents(String name, Seed keys, MailStore store, long newestId, boolean isNew) {}
+    /** Senders wait this long for it to be loaded, so that they have their refusal within the 45 s of promise 4. */
+    private static final long LONGEST_LOADING_MILLIS = 30_000;
 
     /** A reader's requests wait for the stored labels, and each must be answered within 55 s. */
     private static final long LONGEST_RETRYING_MILLIS = 40_000;
 
-    private final String name;
+    private final Plan plan;
     private final RouterLoop loop;
-    private final Worker diskWorker;
-    private final MailStore store;
-    private final Consumer<Exception> onTrouble;
+    private final StorageJobs jobs;
+    private final BiConsumer<Mailbox, StorageFailure> onTrouble;
     private final FullMailboxWarning fullWarning;
     private final GroupCommit groupCommit;
     private final AckQueue acks;
     private final Destination destination;
+    private final Timer loadingTimeout;
+    private @Nullable StorageFailure unavailable;
+    private @Nullable StorageFailure lastTrouble;
+    private boolean isProbing;
+    private boolean hasHadTwin;
     private long shownUpTo;
     private @Nullable MailboxCursor cursor;
 
-    Mailbox(RouterLoop loop, Worker diskWorker, Contents contents, Budget budget, Consumer<Exception> onTrouble)
+    Mailbox(RouterLoop loop, Executor threads, Plan plan, Budget budget, BiConsumer<Mailbox, StorageFailure> onTrouble)
             throws Refused {
-        this.name = contents.name;
+        this.plan = plan;
         this.loop = loop;
-        this.diskWorker = diskWorker;
-        this.store = contents.store;
         this.onTrouble = onTrouble;
-        // What an earlier run delivered is not recorded, so that mail can be read from a full disk.
-        shownUpTo = contents.newestId;
-        fullWarning = new FullMailboxWarning(contents.name, loop::now);
-        groupCommit = new GroupCommit(loop, diskWorker, store, budget, this::onStored, onTrouble);
-        acks = new AckQueue(diskWorker, store, onTrouble);
-        destination = loop.destinations().open(contents.keys, true, this);
+        jobs = new StorageJobs(loop, threads, this::onTrouble);
+        fullWarning = new FullMailboxWarning(plan.name(), plan.token() != null, loop::now);
+        groupCommit = new GroupCommit(loop, jobs, budget, this::onStored);
+        acks = new AckQueue(
+                jobs, loop.router()::networkTime, () -> destination().isReady());
+        destination = loop.destinations().open(plan.keys(), true, this);
+        loadingTimeout = loop.after(LONGEST_LOADING_MILLIS, () -> refuseMail(stillLoading()));
     }
 
     public Destination destination() {
         return destination;
     }
 
-    /** As {@link Continuity#since}. */
     public long unbrokenSince() {
-        return store.continuity().since();
+        return store().storage().continuity().since();
     }
 
     /** Present if it has lately been started from a copy. */
     public Optional<String> restoredWarning() {
-        return store.continuity().warning(name);
+        return Optional.ofNullable(jobs.store())
+                .flatMap(store -> store.storage().continuity().warning(plan.name()));
     }
 
     public boolean hasReader() {
@@ -72,7 +83,7 @@ public final class Mailbox implements Destination.Listener {
     }
 
     public MailboxCursor attach(Reader reader) {
-        cursor = new MailboxCursor(reader, loop, diskWorker, store, acks, shownUpTo, onTrouble);
+        cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
         cursor.begin();
         return cursor;
     }
@@ -80,16 +91,22 @@ public final class Mailbox implements Destination.Listener {
     public void detach() {
         if (cursor != null) shownUpTo = cursor.end();
         cursor = null;
+        store().onReaderGone();
     }
 
     /**
-     * Finds the labels that earlier readers chose, and that mail still has: at most {@code limit} from the disk, and
-     * those of mail on its way there. If the disk keeps failing, the reader is stopped instead.
+     * Finds the labels that earlier readers chose, and that mail still has: at most {@code limit} from the storage, and
+     * those of mail on its way there. If the storage keeps failing, the reader is stopped instead.
      */
     public void findReadersLabels(int limit, Consumer<List<String>> found) {
         MailboxCursor asker = Objects.requireNonNull(cursor);
-        long giveUpAt = loop.now() + LONGEST_RETRYING_MILLIS;
-        acks.afterPending(() -> findLabelsFor(asker, limit, giveUpAt, found));
+        Timer giveUp = loop.after(LONGEST_RETRYING_MILLIS, () -> {
+            if (asker == cursor) stopReader(Objects.requireNonNullElseGet(lastTrouble, Mailbox::stillLoading));
+        });
+        acks.afterPending(() -> findLabelsFor(asker, limit, labels -> {
+            giveUp.cancel();
+            found.accept(labels);
+        }));
     }
 
     /** The stream on which messages with this label arrived, if it is still open. */
@@ -101,6 +118,7 @@ public final class Mailbox implements Destination.Listener {
     public void onMessage(Stream stream, long seq, Message message, long deadline) {
         Object readersLabel = cursor == null ? null : cursor.reader().labelOf(stream);
         groupCommit.onMessage(stream, readersLabel, seq, message, deadline);
+        if (unavailable != null) groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
         onReady(); // A peer has reached it, so it is ready even if no floodfill has lately confirmed that.
     }
 
@@ -110,7 +128,15 @@ public final class Mailbox implements Destination.Listener {
     }
 
     @Override
+    public void onDuplicate() {
+        hasHadTwin = true;
+    }
+
+    /** It comes with each renewal of the lease set, and so a few times a minute. */
+    @Override
     public void onStillReady() {
+        if (hasHadTwin && cursor != null && plan.token() != null) cursor.lookAgain();
+        hasHadTwin = hasHadTwin && destination.status().duplicated();
         onReady();
     }
 
@@ -140,53 +166,113 @@ public final class Mailbox implements Destination.Listener {
         if (cursor != null) cursor.reader().onClosed(stream, reason);
     }
 
-    /** Goes offline, and sends nothing more to the disk. */
-    void close() {
-        groupCommit.stop();
-        acks.stop();
-        destination.close();
+    Plan plan() {
+        return plan;
     }
 
-    /** Like {@link #close}, and tells the reader why. */
-    void stop(Problem problem) {
-        close();
-        if (cursor == null) return;
-        cursor.end();
-        cursor.reader().onStopped(problem);
+    /** Whether it need not be opened anew to be there. */
+    boolean isAt(Placement wanted) {
+        Token token = plan.token();
+        return switch (wanted) {
+            case Placement.AsBefore(), Placement.Salvage() -> true;
+            case Placement.OneCopy() -> token == null;
+            case Placement.Hosts(Token given) -> token != null && token.covers(given);
+        };
     }
 
-    /** As {@link AckQueue#afterPending}. */
-    void afterPendingAcks(Runnable action) {
-        acks.afterPending(action);
+    void onLoaded(MailStore store) {
+        loadingTimeout.cancel();
+        unavailable = null;
+        jobs.onLoaded(store);
+        probe();
+        groupCommit.proceed();
+    }
+
+    /** Once it is loaded. */
+    MailStore store() {
+        return Objects.requireNonNull(jobs.store());
+    }
+
+    Optional<String> whyUnavailable() {
+        return Optional.ofNullable(unavailable)
+                .map(why -> "The mailbox " + plan.name() + " is refusing mail. " + why.getMessage());
     }
 
     FullMailboxWarning fullWarning() {
         return fullWarning;
     }
 
-    MailStore store() {
-        return store;
+    /** It waits for the acks that have come. */
+    void checkIsEmpty(Consumer<Boolean> answer, Consumer<StorageFailure> onFailure) {
+        acks.afterPending(() -> jobs.run(MailStore::isEmpty, answer, onFailure));
     }
 
-    private void findLabelsFor(MailboxCursor asker, int limit, long giveUpAt, Consumer<List<String>> found) {
+    /** Goes offline. The action follows once its storage is no longer in use. */
+    void close(Runnable then) {
+        loadingTimeout.cancel();
+        groupCommit.stop();
+        destination.close();
+        jobs.stop(then);
+    }
+
+    void stopReader(StorageFailure why) {
+        if (cursor == null) return;
+        cursor.end();
+        cursor.reader().onStopped(why);
+    }
+
+    private void findLabelsFor(MailboxCursor asker, int limit, Consumer<List<String>> found) {
         if (asker != cursor) return;
         List<String> queued = groupCommit.queuedReadersLabels();
-        diskWorker.run(
-                () -> store.readersLabels(limit),
+        jobs.run(
+                store -> store.readersLabels(limit),
                 labels -> {
                     labels.addAll(queued);
                     if (asker == cursor) found.accept(labels);
                 },
-                failure -> {
-                    onTrouble.accept(failure);
-                    if (asker != cursor) return;
-                    if (loop.now() >= giveUpAt) asker.reader().onStopped(MailFile.explain(failure, store.file()));
-                    else loop.after(MailboxCursor.RETRY_MILLIS, () -> findLabelsFor(asker, limit, giveUpAt, found));
-                });
+                _ -> loop.after(StorageJobs.RETRY_MILLIS, () -> findLabelsFor(asker, limit, found)));
+    }
+
+    private void onTrouble(StorageFailure failure) {
+        lastTrouble = failure;
+        if (failure.kind() == Kind.UNAVAILABLE) {
+            refuseMail(failure);
+            probe();
+        }
+        onTrouble.accept(this, failure);
+    }
+
+    private void refuseMail(StorageFailure why) {
+        unavailable = why;
+        groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
+    }
+
+    /** Finds out whether the storage answers. If not, that is trouble, which starts the next probe. */
+    private void probe() {
+        if (isProbing || jobs.isStopped()) return;
+        isProbing = true;
+        jobs.run(
+                store -> {
+                    store.storage().probe();
+                    return store;
+                },
+                _ -> {
+                    isProbing = false;
+                    unavailable = null;
+                    jobs.run(MailStore::warmUp, _ -> {}, _ -> {});
+                },
+                _ -> loop.after(StorageJobs.RETRY_MILLIS, () -> {
+                    isProbing = false;
+                    probe();
+                }));
     }
 
     private void onStored(List<Verdict> verdicts) {
         fullWarning.note(verdicts);
         if (cursor != null) cursor.onStored();
+    }
+
+    private static StorageFailure stillLoading() {
+        return new StorageFailure(Kind.UNAVAILABLE, "Its mail is still being loaded.", "Try again later.");
     }
 }

@@ -1,71 +1,77 @@
 package org.hollowmere.daemon.mail;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.MailStore.Shown;
 import org.hollowmere.node.Reactor;
-import org.hollowmere.node.Worker;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
-    static final long RETRY_MILLIS = 1_000;
+    private static final int REMEMBERED_ACKS = 4096;
 
-    /** Told that an acknowledgement is on disk, or why it is not. */
+    /** Told that an acknowledgement is durable, or why it is not. */
     @FunctionalInterface
     public interface Receipt {
         void onSettled(@Nullable Exception failure);
     }
 
+    private record Fetched(List<Shown> messages, boolean hasSpent) {}
+
     private final Reader reader;
     private final Timer retry;
-    private final Worker diskWorker;
-    private final MailStore store;
+    private final StorageJobs jobs;
+    private final MailStore.Pass pass;
     private final AckQueue acks;
-    private final Consumer<Exception> onTrouble;
-    /** Earlier readers may have seen the messages up to this id. */
+    /** One fetch, which is a page of the storage or what was kept of new mail. */
+    private final Deque<Shown> fetched = new ArrayDeque<>();
+    /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
+    private final SequencedMap<String, Long> acknowledged = new LinkedHashMap<>();
+    /** Earlier readers may have seen the messages up to this number. */
     private final long shownBefore;
 
-    private long position;
+    private long shownUpTo;
     private boolean unread = true;
     private boolean fetching;
     private boolean begun;
     private boolean ended;
 
     MailboxCursor(
-            Reader reader,
-            Reactor reactor,
-            Worker diskWorker,
-            MailStore store,
-            AckQueue acks,
-            long shownBefore,
-            Consumer<Exception> onTrouble) {
+            Reader reader, Reactor reactor, StorageJobs jobs, MailStore.Pass pass, AckQueue acks, long shownBefore) {
         this.reader = reader;
         retry = reactor.timer(this::proceed);
-        this.diskWorker = diskWorker;
-        this.store = store;
+        this.jobs = jobs;
+        this.pass = pass;
         this.acks = acks;
         this.shownBefore = shownBefore;
-        this.onTrouble = onTrouble;
+        shownUpTo = shownBefore;
     }
 
     /** Shows more messages, if there are any and the reader wants them. */
     public void proceed() {
-        if (!begun || ended || fetching || !unread || !reader.wantsMessages()) return;
+        if (!begun || ended || fetching || !reader.wantsMessages()) return;
+        if (!fetched.isEmpty()) show();
+        if (!fetched.isEmpty() || !unread || !reader.wantsMessages()) return;
         fetching = true;
         unread = false;
-        long after = position;
-        diskWorker.run(() -> store.read(after), this::show, failure -> {
+        jobs.run(store -> new Fetched(pass.read(), store.hasSpentParcels()), this::onFetched, _ -> {
             fetching = false;
             unread = true;
-            retry.after(RETRY_MILLIS);
-            onTrouble.accept(failure);
+            retry.after(StorageJobs.RETRY_MILLIS);
         });
     }
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
     public boolean ack(String stream, long seq, Receipt receipt) {
-        return acks.add(new MailStore.Ack(stream, seq), shownUpTo(), receipt);
+        if (!acks.add(stream, seq, shownUpTo, receipt)) return false;
+        acknowledged.merge(stream, seq, Math::max);
+        if (acknowledged.size() > REMEMBERED_ACKS) acknowledged.pollFirstEntry();
+        return true;
     }
 
     Reader reader() {
@@ -77,6 +83,12 @@ public final class MailboxCursor {
         proceed();
     }
 
+    /** Another router may have stored mail. */
+    void lookAgain() {
+        pass.lookAgain();
+        onStored();
+    }
+
     /** It reads only after earlier readers' acks, or it would show what they have acknowledged. */
     void begin() {
         acks.afterPending(() -> {
@@ -85,24 +97,29 @@ public final class MailboxCursor {
         });
     }
 
-    /** Ends the pass. Returns the newest id that may have been shown. */
+    /** Ends the pass. Returns the highest number that may have been shown. */
     long end() {
         ended = true;
-        return shownUpTo();
+        fetched.clear();
+        return shownUpTo;
     }
 
-    private long shownUpTo() {
-        return Math.max(shownBefore, position);
-    }
-
-    private void show(SequencedMap<Long, StoredMessage> messages) {
+    private void onFetched(Fetched result) {
         fetching = false;
+        if (result.hasSpent) acks.eraseSpent();
         if (ended) return;
-        unread |= !messages.isEmpty();
-        for (var next : messages.entrySet()) {
-            if (!reader.onStoredMessage(next.getValue(), next.getKey() <= shownBefore)) break;
-            position = next.getKey();
-        }
+        unread |= !result.messages.isEmpty();
+        fetched.addAll(result.messages);
         proceed();
+    }
+
+    private void show() {
+        for (; !fetched.isEmpty(); fetched.remove()) {
+            Shown next = fetched.element();
+            boolean again = next.number() <= shownBefore;
+            if (again && next.message().seq() <= acknowledged.getOrDefault(next.message().stream(), -1L)) continue;
+            if (!reader.onStoredMessage(next.message(), again, () -> fetched.addFirst(next))) return;
+            shownUpTo = Math.max(shownUpTo, next.number());
+        }
     }
 }

@@ -3,7 +3,8 @@ package org.hollowmere.daemon.mail;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The application that reads a mailbox. Like a destination's listener, but it is given stored messages. */
@@ -11,11 +12,13 @@ public interface Reader {
     /** If not, it calls {@link MailboxCursor#proceed} when that changes. */
     boolean wantsMessages();
 
-    /** False if it cannot take the message now. It then calls {@link MailboxCursor#proceed} later. */
-    boolean onStoredMessage(StoredMessage stored, boolean again);
+    /** False if it cannot take the message now. It then calls {@link MailboxCursor#proceed} later. The same goes after
+     * {@code putBack}, with which it gives up the newest message that it has taken and not begun to pass on.
+     */
+    boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack);
 
     /** The mail is damaged, or cannot be read, so the reader must leave. */
-    void onStopped(Problem problem);
+    void onStopped(StorageFailure why);
 
     /** The reader's own label, if the stream is one that it opened. */
     @Nullable

@@ -40,6 +40,11 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         return data.resolveSibling(index + ".host-key");
     }
 
+    /** The same for a mail host. */
+    public Path mailHostKey() {
+        return data.resolveSibling(index + ".mail-host-key");
+    }
+
     public void start(List<String> moreOptions) throws Problem {
         if (process().isPresent()) {
             throw new Problem("Router " + index + " is running already.", "Nothing was changed.");
@@ -51,6 +56,8 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         if (Files.exists(hostKey())) { // A small testnet cannot spare two relays.
             command.addAll(List.of("--newsroom-host", hostKey().toString(), "--newsroom-relay"));
         }
+        if (Files.exists(mailHostKey()))
+            command.addAll(List.of("--mail-host", mailHostKey().toString()));
         command.addAll(moreOptions);
         try {
             new LocalProcess(data).start("router", command);

@@ -144,7 +144,7 @@ class ApplicationSocketIT {
                 Client second = NETWORK.connect(11)) {
             address = first.open("shared");
             assertThatThrownBy(() -> second.open("shared")).hasMessageStartingWith("in_use");
-            assertThatThrownBy(() -> second.openMailbox("shared")).hasMessageStartingWith("in_use");
+            assertThatThrownBy(() -> second.openOneCopyMailbox("shared")).hasMessageStartingWith("in_use");
         }
         try (Client later = NETWORK.connect(11)) {
             assertThat(later.open("shared")).isEqualTo(address);

@@ -36,7 +36,7 @@ class DeadlineIT {
             String slowAddress =
                     String.valueOf(slow.say("{'id':0,'op':'open'}").readLine().get("address"));
             greet(source, "frozen", frozen.open("frozen"), frozen);
-            greet(source, "mailbox", mailbox.openMailbox("box"), mailbox);
+            greet(source, "mailbox", mailbox.openOneCopyMailbox("box"), mailbox);
 
             NETWORK.signal(FROZEN, "STOP");
             var accepted = new ArrayList<CompletableFuture<Long>>();

@@ -21,6 +21,7 @@ import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.mail.Placement;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.junit.jupiter.api.AfterEach;
@@ -34,7 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MailboxBindingTest {
     private static final int MIB = 1 << 20;
 
-    private final OutputQueue outputQueue = new OutputQueue(new Budget(64 * MIB), () -> {});
+    private final Budget ofAllConnections = new Budget(MIB);
+    private final OutputQueue outputQueue = new OutputQueue(ofAllConnections, () -> {});
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
     private Daemon daemon;
     private RouterLoop loop;
@@ -47,7 +49,7 @@ class MailboxBindingTest {
         loop = daemon.loop();
         mailboxes = new Mailboxes(loop, daemon.directory(), MIB, new Budget(MIB));
         var opened = new CompletableFuture<Mailbox>();
-        loop.execute(() -> mailboxes.open("box", opened::complete, opened::completeExceptionally));
+        loop.execute(() -> mailboxes.open("box", Placement.ONE_COPY, opened::complete, opened::completeExceptionally));
         mailbox = opened.get();
     }
 
@@ -69,11 +71,36 @@ class MailboxBindingTest {
         assertThat(lines().getLast()).contains("\"event\":\"message\"");
     }
 
+    @Test
+    void mailThatIsPushedOutForAnotherApplicationIsShownLaterInItsPlace() throws Exception {
+        MailboxBinding reader = loop.submit(this::bindReader).get();
+        Stream stream = streamFromAPeer();
+        loop.execute(() -> {
+            for (int seq = 0; seq < 5; seq++)
+                mailbox.onMessage(stream, seq, new Message(new byte[150_000]), loop.now() + 600_000);
+        });
+        Budget another = ofAllConnections.share(MIB);
+        Run.await(
+                "the reader's queue to fill",
+                () -> loop.submit(() -> !another.hasRoomFor(260_000)).get());
+
+        assertThat(loop.submit(() -> another.makeRoomFor(260_000)).get()).isTrue();
+
+        Run.await("all the mail", () -> {
+            loop.execute(reader::onFlushed);
+            return lines().size() == 6;
+        });
+        assertThat(lines().stream().skip(1).map(line -> line.replaceAll(".*\"seq\":(\\d+).*", "$1")))
+                .containsExactly("0", "1", "2", "3", "4");
+    }
+
     private MailboxBinding bindReader() {
         var reply = new ApiReply(1, outputQueue, () -> null);
         var open = new PendingOpen(reply, loop, () -> Rejection.notReady(mailbox.destination()), () -> {});
         var streams = new LabelledStreams(loop, outputQueue, new Budget(MIB));
-        return new MailboxBinding(mailbox, Long.MAX_VALUE, loop, open, streams, outputQueue, () -> {});
+        var binding = new MailboxBinding(mailbox, Long.MAX_VALUE, loop, open, streams, outputQueue, () -> {});
+        binding.onReadable();
+        return binding;
     }
 
     private List<String> lines() {

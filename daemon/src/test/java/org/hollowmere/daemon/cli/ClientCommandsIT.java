@@ -68,7 +68,7 @@ class ClientCommandsIT {
 
     @Test
     void listenSaysWhyItsMailboxHasStopped() throws Exception {
-        try (Run listen = Run.start("listen", "a", "--mailbox", "--json", "--data", data);
+        try (Run listen = Run.start("listen", "a", "--mailbox", "--one-copy", "--json", "--data", data);
                 SocketChannel connection = router.accept()) {
             new BufferedReader(Channels.newReader(connection, UTF_8)).readLine();
             say(connection, OPENED + "\n{'event':'stopped','error':'storage','hint':'The mail is damaged.'}");
@@ -83,7 +83,7 @@ class ClientCommandsIT {
 
     @Test
     void listenAcknowledgesNothingThatItCannotSyncToItsFile() throws Exception {
-        try (Run listen = UnsyncableOutput.start(Map.of(), "listen", "a", "--mailbox", "--data", data);
+        try (Run listen = UnsyncableOutput.start(Map.of(), "listen", "a", "--mailbox", "--one-copy", "--data", data);
                 SocketChannel connection = router.accept()) {
             var requests = new BufferedReader(Channels.newReader(connection, UTF_8));
             requests.readLine();
@@ -99,7 +99,7 @@ class ClientCommandsIT {
 
     @Test
     void listenSaysThatAMailboxKeepsAMessageWhoseAckItRefuses() throws Exception {
-        try (Run listen = Run.start("listen", "a", "--mailbox", "--count", 1, "--data", data);
+        try (Run listen = Run.start("listen", "a", "--mailbox", "--one-copy", "--count", 1, "--data", data);
                 SocketChannel connection = router.accept()) {
             var requests = new BufferedReader(Channels.newReader(connection, UTF_8));
             requests.readLine();

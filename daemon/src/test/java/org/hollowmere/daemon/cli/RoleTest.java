@@ -155,7 +155,7 @@ class RoleTest {
     void aMailboxThatWasRefusedDoesNotCompeteAtTheNextStart() throws Exception {
         try (Daemon _ = start("--max-addresses=1", "--serve=a=127.0.0.1:1");
                 Client client = Client.connect(directory.root())) {
-            assertThatThrownBy(() -> client.openMailbox("box"))
+            assertThatThrownBy(() -> client.openOneCopyMailbox("box"))
                     .isInstanceOfSatisfying(
                             Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo("no_capacity"));
         }

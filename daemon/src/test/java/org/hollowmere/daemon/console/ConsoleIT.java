@@ -44,7 +44,7 @@ class ConsoleIT {
         port = FreePorts.next();
         NETWORK.restart(WATCHED, "--console", "" + port);
         try (Client client = NETWORK.connect(WATCHED)) {
-            client.openMailbox("whistle");
+            client.openOneCopyMailbox("whistle");
         }
         Run.await(
                 "a sample with all well",

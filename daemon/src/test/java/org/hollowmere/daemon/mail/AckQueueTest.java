@@ -1,85 +1,97 @@
 package org.hollowmere.daemon.mail;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.fixture.LoneRouter;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.MailStore.Shown;
 import org.hollowmere.node.Budget;
-import org.hollowmere.node.Deadline;
+import org.hollowmere.node.Worker;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The mailbox holds one stream's messages, on a disk that is too full to delete them all at once. */
+/** The mailbox holds one stream's messages, each in a parcel, on a disk that is too full to delete them all at once. */
 @Timeout(240)
 class AckQueueTest {
-    private static final int QUOTA = 1 << 20;
+    private static final int QUOTA = 16 << 20;
     private static final int MESSAGES = 600;
 
     private final CountDownLatch unanswered = new CountDownLatch(MESSAGES);
     private final AtomicInteger failed = new AtomicInteger();
+    private final FullDisk disk = new FullDisk();
+    private final List<MailStore> stores = new ArrayList<>();
     private Daemon daemon;
-    private Mailboxes mailboxes;
     private Mailbox mailbox;
-    private Path file;
 
     @BeforeEach
     void start(@TempDir Path data) throws Exception {
         daemon = LoneRouter.start(data);
-        mailboxes = new Mailboxes(daemon.loop(), daemon.directory(), QUOTA, new Budget(QUOTA));
-        daemon.directory().destinationKeys("box");
-        file = daemon.directory().mailFile("box");
-        try (var store = new MailStore(file, QUOTA)) {
+        try (var store = new MailStore(disk.open(data.resolve("box.db"), QUOTA))) {
             store.store(
-                    IntStream.range(0, MESSAGES).mapToObj(AckQueueTest::arrival).toList(), 0);
+                    IntStream.range(0, MESSAGES)
+                            .mapToObj(seq -> Mail.arrival("a", seq, "x".repeat(5_000)))
+                            .toList(),
+                    0,
+                    _ -> {});
         }
-        FullDisk.limitEachTransaction(file, "letters", 128);
-        mailbox = open("box").get();
+        disk.erasures = 128;
+        mailbox = open("box", disk);
     }
 
     @AfterEach
-    void stop() throws InterruptedException {
+    void stop() {
         daemon.close();
-        mailboxes.close(Duration.ofMinutes(1));
+        stores.forEach(MailStore::close);
     }
 
     @Test
     void manyAcksShareASync() throws Exception {
-        long before = askFile("SELECT changes FROM continuity");
+        long before = disk.commits.get();
 
         daemon.loop().execute(() -> ackEachAndLeave(MESSAGES));
         unanswered.await();
 
         assertThat(failed).hasValue(0);
-        assertThat(askFile("SELECT count(*) FROM letters")).isZero();
-        assertThat(askFile("SELECT changes FROM continuity") - before).isLessThan(MESSAGES / 20);
+        assertThat(Mail.read(mailbox.store())).isEmpty();
+        assertThat(disk.commits.get() - before).isLessThan(MESSAGES / 20);
     }
 
     @Test
     void otherMailboxesAreServedBetweenTheSteps() throws Exception {
         var unansweredMeanwhile = new CompletableFuture<Long>();
-        Mailbox other = open("other").get();
+        Mailbox other = open("other", new FullDisk());
+        int second = disk.commits.get() + 2;
+        disk.afterCommit = () -> {
+            if (disk.commits.get() != second) return;
+            daemon.loop().execute(() -> {
+                other.attach(new FakeReader());
+                other.findReadersLabels(1, _ -> unansweredMeanwhile.complete(unanswered.getCount()));
+            });
+            unansweredMeanwhile.join();
+        };
 
-        daemon.loop().execute(() -> {
-            ackEachAndLeave(MESSAGES);
-            other.attach(new FakeReader());
-            other.findReadersLabels(
-                    1, _ -> other.findReadersLabels(1, _ -> unansweredMeanwhile.complete(unanswered.getCount())));
-        });
+        daemon.loop().execute(() -> ackEachAndLeave(MESSAGES));
 
-        assertThat(unansweredMeanwhile.get()).isBetween(1L, MESSAGES - 2L);
+        assertThat(unansweredMeanwhile.get()).isBetween(1L, MESSAGES - 1L);
     }
 
     @Test
@@ -109,29 +121,45 @@ class AckQueueTest {
 
     @Test
     void aMailboxCanBeDeletedAsSoonAsAllItsMailIsAcknowledged() throws Exception {
-        var deleted = new CompletableFuture<Boolean>();
+        var isEmpty = new CompletableFuture<Boolean>();
 
         daemon.loop().execute(() -> {
             ackEachAndLeave(MESSAGES);
-            mailboxes.delete("box", () -> deleted.complete(true), deleted::completeExceptionally);
+            mailbox.checkIsEmpty(isEmpty::complete, isEmpty::completeExceptionally);
         });
 
-        assertThat(deleted.get()).isTrue();
+        assertThat(isEmpty.get()).isTrue();
     }
 
     @Test
     void ifAStepFailsOnlyTheAcksOfEarlierStepsSucceed() throws Exception {
-        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri())) {
-            MailFile.execute(other, """
-                    CREATE TRIGGER broken AFTER DELETE ON letters WHEN old.seq = 300 BEGIN
-                        SELECT RAISE(ABORT, 'the disk has failed');
-                    END""");
-        }
+        disk.commitsLeft = 4;
 
         daemon.loop().execute(() -> ackEachAndLeave(MESSAGES));
         unanswered.await();
 
-        assertThat(failed.get()).isLessThan(MESSAGES - 1).isEqualTo(askFile("SELECT count(*) FROM letters"));
+        List<Shown> left = Mail.read(mailbox.store());
+        assertThat(left).isNotEmpty().hasSizeLessThan(MESSAGES - 1).hasSizeLessThanOrEqualTo(failed.get());
+        assertThat(left.getFirst().message().seq()).as("no gap").isEqualTo(MESSAGES - left.size());
+    }
+
+    @Test
+    void aLateMessageThatCouldNotBeDeletedGoesOnceTheDiskWorksAgain() throws Exception {
+        var answers = new LinkedBlockingQueue<>();
+        disk.commitsLeft = 1;
+
+        daemon.loop()
+                .execute(() -> mailbox.onMessage(
+                        Mail.streamFromAPeer(answers),
+                        0,
+                        new Message(Bytes.ascii("unconfirmed")),
+                        daemon.loop().now() + 600_000));
+        assertThat(answers.take()).isEqualTo(Reason.PEER_FULL);
+        Path file = daemon.directory().root().resolve("box.db");
+        assertThat(Files.readString(file, ISO_8859_1).contains("unconfirmed")).isTrue();
+        disk.commitsLeft = Integer.MAX_VALUE;
+
+        Run.await("the message to go", () -> !Files.readString(file, ISO_8859_1).contains("unconfirmed"));
     }
 
     private void ackEachAndLeave(int messages) {
@@ -145,21 +173,25 @@ class AckQueueTest {
         mailbox.detach();
     }
 
-    private CompletableFuture<Mailbox> open(String name) {
-        var opened = new CompletableFuture<Mailbox>();
-        daemon.loop().execute(() -> mailboxes.open(name, opened::complete, opened::completeExceptionally));
-        return opened;
-    }
-
-    private int askFile(String query) throws SQLException {
-        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri())) {
-            return Integer.parseInt(MailFile.ask(other, query));
-        }
-    }
-
-    private static MailStore.Arrival arrival(int seq) {
-        var stored = new StoredMessage("a", seq, new Address(new byte[Address.SIZE]), new byte[1]);
-        return new MailStore.Arrival(
-                stored, new byte[0], new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0));
+    private Mailbox open(String name, FullDisk on) throws Exception {
+        var plan = new MailFiles.Plan(name, daemon.directory().destinationKeys(name), null, false);
+        var store = new MailStore(on.open(daemon.directory().root().resolve(name + ".db"), QUOTA));
+        stores.add(store);
+        return daemon.loop()
+                .submit(() -> {
+                    try {
+                        var opened = new Mailbox(
+                                daemon.loop(),
+                                Worker.sideBySide("mail", daemon.loop()),
+                                plan,
+                                new Budget(QUOTA),
+                                (_, _) -> {});
+                        opened.onLoaded(store);
+                        return opened;
+                    } catch (Refused e) {
+                        throw new AssertionError(e);
+                    }
+                })
+                .get();
     }
 }

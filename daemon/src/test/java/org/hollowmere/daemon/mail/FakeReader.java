@@ -5,7 +5,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Takes all that a mailbox shows it, and acknowledges nothing. */
@@ -18,7 +19,7 @@ final class FakeReader implements Reader {
     }
 
     @Override
-    public boolean onStoredMessage(StoredMessage stored, boolean again) {
+    public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
         return shown.add(stored);
     }
 
@@ -28,7 +29,7 @@ final class FakeReader implements Reader {
     }
 
     @Override
-    public void onStopped(Problem problem) {}
+    public void onStopped(StorageFailure why) {}
 
     @Override
     public void onReady() {}

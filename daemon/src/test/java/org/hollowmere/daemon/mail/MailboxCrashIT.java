@@ -38,7 +38,7 @@ class MailboxCrashIT {
     void noConfirmedMessageIsLostAndNoneIsStoredTwice() throws Exception {
         String address;
         try (Client reader = NETWORK.connect(BOX)) {
-            address = reader.openMailbox("box");
+            address = reader.openOneCopyMailbox("box");
         }
         try (Client source = NETWORK.connect(13)) {
             source.openThrowaway();

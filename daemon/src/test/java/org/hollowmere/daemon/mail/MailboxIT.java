@@ -137,7 +137,7 @@ class MailboxIT {
                     .hasMessageStartingWith("storage")
                     .hasMessageContaining("damaged");
             assertThat(client.status().texts("warnings")).anyMatch(warning -> warning.contains(file.toString()));
-            client.openMailbox("another");
+            client.openOneCopyMailbox("another");
         }
         assertThat(file).hasContent("not a database ".repeat(1000));
     }
@@ -154,7 +154,9 @@ class MailboxIT {
         }
         try (Connection mail =
                 DriverManager.getConnection("jdbc:sqlite:" + NETWORK.data(5).resolve("mail/box.db"))) {
-            MailFile.execute(mail, "UPDATE letters SET checksum = checksum + 1 WHERE seq = 2");
+            String third = "SELECT max(position) FROM records WHERE size > 600000";
+            mail.createStatement()
+                    .executeUpdate("UPDATE records SET checksum = checksum + 1 WHERE position = (" + third + ")");
         }
 
         try (var reader = new Wire(NETWORK.data(5));
@@ -265,7 +267,7 @@ class MailboxIT {
 
     private static String create(int router) throws IOException {
         try (Client client = NETWORK.connect(router)) {
-            return client.openMailbox("box");
+            return client.openOneCopyMailbox("box");
         }
     }
 

@@ -6,35 +6,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
-import java.sql.DriverManager;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.stream.Message;
-import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.fixture.Wire;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.MailStore.Arrival;
+import org.hollowmere.daemon.mail.box.StreamLabels;
+import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.node.Budget;
-import org.hollowmere.node.Deadline;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.store.group.SeatKey;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,12 +46,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.sqlite.SQLiteJDBCLoader;
 
 @Timeout(240)
 @EnabledOnOs(OS.LINUX)
 class MailboxesTest {
-    private static final String OPEN = "{'id':0,'op':'open','name':'box','mailbox':true}";
+    private static final String OPEN = "{'id':0,'op':'open','name':'box','mailbox':true,'one_copy':true}";
     private static final int QUOTA = 1 << 20;
 
     private Daemon daemon;
@@ -77,12 +81,12 @@ class MailboxesTest {
         Run.tool(
                 "python3",
                 "-c",
-                "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.execute('SELECT * FROM keys'); db.close()",
+                "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.execute('SELECT * FROM records'); db.close()",
                 file);
-        store.store(List.of(arrival(0, "confirmed")), 0);
+        store.store(List.of(arrival(0, "confirmed")), 0, _ -> {});
 
-        try (var restarted = new MailStore(Files.copy(file, afterACrash.resolve("box.db")), QUOTA)) {
-            assertThat(restarted.read(0)).hasSize(1);
+        try (var restarted = Mail.open(Files.copy(file, afterACrash.resolve("box.db")))) {
+            assertThat(Mail.read(restarted)).hasSize(1);
         }
     }
 
@@ -123,15 +127,13 @@ class MailboxesTest {
 
     @Test
     void aSmallMailboxComesOnlineWhileALargeOneIsStillLoading() throws Exception {
-        new MailStore(file, QUOTA).close();
+        Mail.open(file).close();
         Path archive = daemon.directory().mailFile("archive");
         daemon.directory().destinationKeys("archive");
-        try (var store = new MailStore(archive, QUOTA)) {
-            store.store(List.of(arrival(0, "x".repeat(100_000))), 0);
-        }
+        Mail.put(archive, arrival(0, "x".repeat(100_000)));
         // Opening a pipe takes until its other end is opened, and so stands for a slow disk.
         Path pipe = RollbackJournal.of(archive);
-        Files.delete(pipe);
+        Files.deleteIfExists(pipe);
         Run.tool("mkfifo", pipe);
 
         restoreNow();
@@ -151,7 +153,7 @@ class MailboxesTest {
     @Test
     void aReaderThatLeftDuringTheLoadingDoesNotKeepOutItsSuccessor() throws Exception {
         try (var successor = new Wire(daemon.directory().root())) {
-            try (var _ = holdUpTheLoader()) {
+            try (var _ = holdUpTheLoading()) {
                 try (var first = new Wire(daemon.directory().root())) {
                     first.say(OPEN);
                     passThroughTheDisksThread();
@@ -167,7 +169,7 @@ class MailboxesTest {
     @Test
     void norTheReaderThatCameBeforeIt() throws Exception {
         try (var first = new Wire(daemon.directory().root())) {
-            try (var _ = holdUpTheLoader()) {
+            try (var _ = holdUpTheLoading()) {
                 first.say(OPEN, "{'id':1,'op':'credit','bytes':1}");
                 passThroughTheDisksThread();
                 try (var later = new Wire(daemon.directory().root())) {
@@ -182,7 +184,7 @@ class MailboxesTest {
 
     @Test
     void aMailboxThatWaitsToBeMadeKeepsItsName() throws Exception {
-        try (var _ = holdUpTheLoader();
+        try (var _ = holdUpTheLoading();
                 var reader = new Wire(daemon.directory().root());
                 var rival = new Wire(daemon.directory().root())) {
             reader.say(OPEN);
@@ -196,74 +198,110 @@ class MailboxesTest {
 
     @Test
     void aBackupCanReplaceADamagedFileWhileTheRouterRuns() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            store.store(List.of(arrival(0, "meet at nine")), 0);
-        }
+        Mail.put(file, arrival(0, "meet at nine"));
         String backup = Files.readString(file, ISO_8859_1);
-        Files.writeString(file, backup.replace("nine", "five"), ISO_8859_1);
-        Mailbox damaged = openNow();
-        damaged.store().store(List.of(arrival(1, "x".repeat(50_000))), 0);
-        daemon.loop().execute(() -> damaged.attach(new FakeReader()).proceed());
-        Run.await("its file to be closed", () -> descriptors() == 0);
+        damageWhileItRuns();
 
         Files.writeString(file, backup, ISO_8859_1);
 
-        assertThat(openNow().store().read(0)).hasSize(1);
+        assertThat(Mail.texts(openNow().store())).containsExactly("meet at nine");
     }
 
     @Test
     void aMailboxThatWasFoundDamagedStaysOfflineUntilTheDamagedMessageIsDeleted() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            store.store(List.of(arrival(0, "meet at nine"), arrival(1, "intact")), 0);
-        }
-        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("nine", "five"), ISO_8859_1);
-        Mailbox damaged = openNow();
-        daemon.loop().execute(() -> damaged.attach(new FakeReader()).proceed());
-        Run.await("its file to be closed", () -> descriptors() == 0);
+        Mail.put(file, arrival(0, "meet at nine"), Mail.arrival("b", 0, "intact"));
+        damageWhileItRuns();
 
-        assertThatThrownBy(this::openNow).hasMessageContaining("id 1");
+        assertThatThrownBy(this::openNow).hasMessageContaining("salvage");
 
-        try (var operator = DriverManager.getConnection("jdbc:sqlite:" + file)) {
-            MailFile.execute(operator, "DELETE FROM letters WHERE id = 1");
+        Mailbox salvaged = daemon.loop()
+                .submit(() -> List.of(open(new Placement.Salvage())))
+                .get()
+                .getFirst()
+                .get();
+        assertThat(Mail.texts(salvaged.store())).containsExactly("intact");
+        assertThat(salvaged.restoredWarning()).isPresent();
+    }
+
+    @Test
+    void aNewMailboxMustSayWhereItsMailIsKept() throws Exception {
+        try (var owner = new Wire(daemon.directory().root())) {
+            for (String fields : List.of(
+                    "",
+                    ",'one_copy':false",
+                    ",'salvage':true",
+                    ",'hosts':'nonsense'",
+                    ",'hosts':7",
+                    ",'hosts':'x','one_copy':true")) {
+                var reply = owner.say("{'id':0,'op':'open','name':'new','mailbox':true" + fields + "}")
+                        .readLine();
+                assertThat(reply)
+                        .containsEntry("error", "bad_request")
+                        .extractingByKey("hint")
+                        .asString()
+                        .contains("hosts");
+            }
+            assertThat(owner.say("{'id':0,'op':'open','name':'new','one_copy':true}")
+                            .readLine())
+                    .containsEntry("error", "bad_request");
         }
-        assertThat(openNow().store().read(0)).hasSize(1);
+        assertThat(daemon.directory().destinationNames()).containsExactly("box");
+        assertThat(daemon.directory().mailboxNames()).isEmpty();
+    }
+
+    /** This router is alone, so no host answers. */
+    @Test
+    void aMailboxWhoseHostsDoNotAnswerIsRefusedAndLeavesNothing() throws Exception {
+        Seed root = Seed.generate(new SecureRandom());
+        Token token =
+                Token.issue(root, SeatKey.found("mail", root, 3).getFirst().view(), "tenant", QUOTA);
+        Mail.put(daemon.directory().mailFile("old"), arrival(0, "confirmed"));
+        daemon.directory().adoptDestinationKeys("old", root);
+
+        try (var first = new Wire(daemon.directory().root());
+                var second = new Wire(daemon.directory().root())) {
+            String open = "{'id':0,'op':'open','name':'%s','mailbox':true,'hosts':'" + token.revealText() + "'}";
+            first.say(open.formatted("box"));
+            second.say(open.formatted("old"));
+
+            for (Wire each : List.of(first, second))
+                assertThat(answerTo(each)).containsEntry("error", "mailbox_unavailable");
+        }
+        assertThat(daemon.directory().mailboxNames()).containsExactly("old");
+        assertThat(daemon.directory().hostsFile("old")).doesNotExist();
+    }
+
+    /** A large file, or a slow disk. */
+    @Test
+    void aMailboxThatIsSlowToLoadTellsItsSendersSo() throws Exception {
+        var answers = new LinkedBlockingQueue<>();
+        var plan = new MailFiles.Plan("box", daemon.directory().destinationKeys("box"), null, false);
+
+        daemon.loop().execute(() -> {
+            try {
+                new Mailbox(daemon.loop(), Runnable::run, plan, new Budget(QUOTA), (_, _) -> {})
+                        .onMessage(
+                                Mail.streamFromAPeer(answers),
+                                0,
+                                new Message(new byte[1]),
+                                daemon.loop().now() + 45_000);
+            } catch (Refused e) {
+                answers.add(e);
+            }
+        });
+
+        assertThat(answers.take()).isEqualTo(Reason.MAILBOX_UNAVAILABLE);
     }
 
     @Test
     void aReaderIsShownItsMailOnceAFailedReadWorksAgain() throws Exception {
         Mailbox mailbox = openNow();
-        mailbox.store().store(List.of(arrival(0, "confirmed")), 0);
+        mailbox.store().store(List.of(arrival(0, "confirmed")), 0, _ -> {});
         var reader = new FakeReader();
         try (Run _ = lockMail()) {
             daemon.loop().execute(() -> mailbox.attach(reader).proceed());
 
             assertThat(reader.shown.poll(1, TimeUnit.MINUTES)).isNotNull();
-        }
-    }
-
-    @Test
-    void aLateMessageThatCouldNotBeDeletedGoesOnceTheDiskWorksAgain() throws Exception {
-        Mailbox mailbox = openNow();
-        FullDisk.limitEachTransaction(file, "letters", 0);
-        var freezesAfterOneReading = new AtomicLong();
-        var deadline = new Deadline(Long.MAX_VALUE / 2, 60_000, () -> freezesAfterOneReading.getAndAdd(120_000));
-        var late = new MailStore.Arrival(arrival(0, "late").stored(), new byte[0], deadline);
-        assertThatThrownBy(() -> mailbox.store().store(List.of(late), 0)).hasMessageContaining("full");
-        var aborted = new CountDownLatch(1);
-
-        daemon.loop()
-                .execute(() -> mailbox.onMessage(
-                        streamFromAPeer(aborted),
-                        0,
-                        new Message(new byte[1]),
-                        daemon.loop().now() + 600_000));
-        aborted.await();
-        FullDisk.liftLimit(file);
-
-        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file)) {
-            Run.await(
-                    "the late message to go",
-                    () -> MailFile.ask(other, "SELECT count(*) FROM letters").equals("0"));
         }
     }
 
@@ -300,8 +338,8 @@ class MailboxesTest {
     /** A reader opens its mailbox at every connection, so that is no sign that anybody knows of the loss. */
     @Test
     void aReaderDoesNotStartAnEmptyMailboxWhileItsFileIsBeingRestored() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            store.store(List.of(arrival(0, "confirmed")), 0);
+        try (var store = Mail.open(file)) {
+            store.store(List.of(arrival(0, "confirmed")), 0, _ -> {});
         }
         daemon.directory().markMailbox("box", true);
         byte[] backup = Files.readAllBytes(file);
@@ -311,12 +349,12 @@ class MailboxesTest {
 
         assertThatThrownBy(this::openNow).hasMessageContaining("lost its mail file");
         Files.write(file, backup);
-        assertThat(openNow().store().read(0)).hasSize(1);
+        assertThat(Mail.read(openNow().store())).hasSize(1);
     }
 
     @Test
     void aMailboxComesOnlineByItselfWhenItsFileIsBack() throws Exception {
-        new MailStore(file, QUOTA).close();
+        Mail.open(file).close();
         daemon.directory().markMailbox("box", true);
         Path aside = Files.move(file, file.resolveSibling("aside"));
         restoreNow();
@@ -333,7 +371,7 @@ class MailboxesTest {
 
     @Test
     void evenIfItWasFirstSeenHalfCopied() throws Exception {
-        new MailStore(file, QUOTA).close();
+        Mail.open(file).close();
         byte[] backup = Files.readAllBytes(file);
         Files.write(file, Arrays.copyOf(backup, backup.length / 2));
         restoreNow();
@@ -350,7 +388,7 @@ class MailboxesTest {
 
     @Test
     void orIfTheBackupHasTheSizeAndDateOfTheDamagedFile() throws Exception {
-        new MailStore(file, QUOTA).close();
+        Mail.open(file).close();
         byte[] backup = Files.readAllBytes(file);
         FileTime modified = Files.getLastModifiedTime(file);
         Files.setLastModifiedTime(Files.write(file, new byte[backup.length]), modified);
@@ -374,8 +412,8 @@ class MailboxesTest {
 
     @Test
     void aMailboxWhoseDeletionWasInterruptedHasLostNothing() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            store.store(List.of(arrival(0, "read long ago")), 0);
+        try (var store = Mail.open(file)) {
+            store.store(List.of(arrival(0, "read long ago")), 0, _ -> {});
         }
         Files.delete(file);
 
@@ -384,9 +422,9 @@ class MailboxesTest {
 
     @Test
     void aRestoredMailFileIsReported() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
+        try (var store = Mail.open(file)) {
             byte[] backup = Files.readAllBytes(file);
-            store.store(List.of(arrival(0, "confirmed")), 0);
+            store.store(List.of(arrival(0, "confirmed")), 0, _ -> {});
             Files.write(file, backup);
         }
         openNow();
@@ -397,27 +435,11 @@ class MailboxesTest {
                 .contains("started from a copy");
     }
 
-    @Test
-    @ExpectedToFail("A mailbox has one copy, and promise 4 forbids it to stay offline")
-    void aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline(@TempDir Path backup) throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            Files.copy(file, backup.resolve("box.db"));
-            store.store(List.of(arrival(0, "confirmed")), 0);
-        }
-        Files.copy(backup.resolve("box.db"), file, StandardCopyOption.REPLACE_EXISTING);
-
-        CompletableFuture<Mailbox> opened =
-                daemon.loop().submit(() -> List.of(open())).get().getFirst();
-
-        if (opened.handle((_, failure) -> failure == null).get())
-            assertThat(opened.get().store().read(0)).hasSize(1);
-    }
-
     /** Otherwise an ack for the old stream, or a repetition of it, could delete an answer on the new one. */
     @Test
     void aNewStreamCannotTakeTheLabelOfStoredMail() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            store.store(List.of(arrival(0, "an answer to an earlier reader")), 0);
+        try (var store = Mail.open(file)) {
+            store.store(List.of(arrival(0, "an answer to an earlier reader")), 0, _ -> {});
         }
         String to = daemon.directory()
                 .destinationKeys("peer")
@@ -438,21 +460,35 @@ class MailboxesTest {
     void aServiceCannotTakeAMailboxsName(@TempDir Path data) throws Exception {
         var directory = new DataDirectory(data);
         directory.destinationKeys("box");
-        new MailStore(directory.mailFile("box"), QUOTA).close();
+        Mail.open(directory.mailFile("box")).close();
         var apps = new AppSettings(
-                null, null, List.of(), null, List.of(Service.parse("box", "127.0.0.1:9")), null, false, 1, null, 0);
+                null, null, List.of(), null, List.of(Service.parse("box", "127.0.0.1:9")), null, false, 1, null, 0, null, 1);
 
         assertThatThrownBy(() -> LoneRouter.start(data, apps).close()).hasMessageContaining("a mailbox");
     }
 
-    private int descriptors() throws IOException {
-        int count = 0;
-        try (var all = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
-            for (Path each : all) {
-                if (each.toFile().getCanonicalFile().equals(file.toFile().getCanonicalFile())) count++;
-            }
+    private void damageWhileItRuns() throws Exception {
+        Mailbox mailbox = openNow();
+        byte[] damaged =
+                Files.readString(file, ISO_8859_1).replace("nine", "five").getBytes(ISO_8859_1);
+        damaged[27]++; // The count of changes, so that SQLite drops its cache.
+        try (var inPlace = new RandomAccessFile(file.toFile(), "rw")) {
+            inPlace.write(damaged);
         }
-        return count;
+        daemon.loop().execute(() -> {
+            if (mailboxes.names().contains("box"))
+                mailbox.attach(new FakeReader()).proceed();
+        });
+        Run.await(
+                "it to be closed",
+                () -> daemon.loop()
+                        .submit(() -> !mailboxes.problems().isEmpty() && !mailboxes.isLoading("box"))
+                        .get());
+    }
+
+    private static Map<String, Object> answerTo(Wire wire) throws IOException {
+        Map<String, Object> line = wire.readLine();
+        return line.containsKey("event") ? answerTo(wire) : line;
     }
 
     /** Another program holds the mail file, for longer than SQLite waits. */
@@ -464,23 +500,19 @@ class MailboxesTest {
         return outsider;
     }
 
-    /** The daemon begins to load another mailbox, whose journal is a pipe. */
-    private AutoCloseable holdUpTheLoader() throws Exception {
-        Path archive = daemon.directory().mailFile("archive");
-        daemon.directory().destinationKeys("archive");
-        new MailStore(archive, QUOTA).close();
-        Path pipe = RollbackJournal.of(archive);
-        Files.deleteIfExists(pipe);
-        Run.tool("mkfifo", pipe);
-        try (var wire = new Wire(daemon.directory().root())) {
-            wire.say(OPEN.replace("'box'", "'archive'"));
-            passThroughTheDisksThread();
-        }
-        return () -> {
-            try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
-                Files.delete(pipe);
+    /** No file is opened until the result is closed, since SQLite's driver takes this lock for each. */
+    @SuppressWarnings("LockOnNonEnclosingClassLiteral")
+    private static AutoCloseable holdUpTheLoading() throws InterruptedException {
+        var held = new CountDownLatch(1);
+        var released = new CompletableFuture<Boolean>();
+        Thread.ofPlatform().daemon().start(() -> {
+            synchronized (SQLiteJDBCLoader.class) {
+                held.countDown();
+                released.join();
             }
-        };
+        });
+        held.await();
+        return () -> released.complete(true);
     }
 
     /** Returns once each earlier {@code open} has reached the loader. That thread refuses a mailbox whose keys are damaged. */
@@ -518,35 +550,17 @@ class MailboxesTest {
         return daemon.loop().submit(() -> List.of(open())).get().getFirst().get();
     }
 
-    /**
-     * A store is for one thread, and a mailbox gives the disk's thread a job as it comes up. That thread refuses an invalid
-     * name only after it, and then the test may use the store.
-     */
     private CompletableFuture<Mailbox> open() {
+        return open(Placement.ONE_COPY);
+    }
+
+    private CompletableFuture<Mailbox> open(Placement placement) {
         var opened = new CompletableFuture<Mailbox>();
-        mailboxes.open(
-                "box",
-                mailbox -> mailboxes.open("not/valid", _ -> {}, _ -> opened.complete(mailbox)),
-                opened::completeExceptionally);
+        mailboxes.open("box", placement, opened::complete, opened::completeExceptionally);
         return opened;
     }
 
-    private static Stream streamFromAPeer(CountDownLatch aborted) {
-        return (Stream) Proxy.newProxyInstance(
-                Stream.class.getClassLoader(), new Class<?>[] {Stream.class}, (self, method, arguments) -> {
-                    if (method.getName().equals("abort")) aborted.countDown();
-                    return switch (method.getName()) {
-                        case "peer" -> new Address(new byte[Address.SIZE]);
-                        case "hashCode" -> 1;
-                        case "equals" -> self == arguments[0];
-                        default -> null;
-                    };
-                });
-    }
-
-    private static MailStore.Arrival arrival(long seq, String text) {
-        var stored = new StoredMessage("a", seq, new Address(new byte[Address.SIZE]), text.getBytes(ISO_8859_1));
-        return new MailStore.Arrival(
-                stored, new byte[0], new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0));
+    private static Arrival arrival(long seq, String text) {
+        return Mail.arrival("a", seq, text);
     }
 }

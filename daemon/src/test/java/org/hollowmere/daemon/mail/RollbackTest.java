@@ -2,16 +2,21 @@ package org.hollowmere.daemon.mail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
 
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Bytes;
+import java.util.Map;
 import org.hollowmere.daemon.fixture.Run;
-import org.hollowmere.node.Deadline;
+import org.hollowmere.daemon.mail.box.Continuity;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.OneCopyStorage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.store.platform.Platform;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -19,7 +24,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox's files are put back as they were, in the ways that operators do that. */
 @EnabledOnOs(OS.LINUX)
@@ -60,8 +64,8 @@ class RollbackTest {
 
     @Test
     void aForgottenAcknowledgementIsNoticed() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            store.removeSome(new Removal(List.of(new MailStore.Ack("a", 0)), Long.MAX_VALUE));
+        try (MailStore store = Mail.open(file)) {
+            store.remove(Map.of("a", 0L), 0, 0);
         }
         shell("cp -a old/. mail/");
         assertThat(store(1).restored()).isTrue();
@@ -72,25 +76,18 @@ class RollbackTest {
     void aCrashBetweenACommitAndItsRenameHidesNoLaterRestore() throws Exception {
         store(1);
         shell("mv mail/*-change-* mail/$(basename old/*-change-*)");
-        try (var store = new MailStore(file, QUOTA)) {
-            assertThat(store.continuity().restored()).isFalse();
+        try (var store = Mail.open(file)) {
+            assertThat(store.storage().continuity().restored()).isFalse();
         }
         shell("cp old/box.db mail/");
         assertThat(store(2).restored()).isTrue();
     }
 
     @Test
-    void aCopyFromBeforeThereWereWitnessesIsNoticed() throws Exception {
-        dropTheCount(root.resolve("old/box.db"));
-        shell("cp old/box.db mail/");
-        assertThat(store(1).restored()).isTrue();
-    }
-
-    @Test
     void theWarningOfARestoreOutlastsTheSettingOfAClockThatWasFarBehind() throws Exception {
         restoreWhileTheClockSays1970();
-        try (var store = new MailStore(file, QUOTA)) {
-            assertThat(store.continuity().warning("box")).isPresent();
+        try (var store = Mail.open(file)) {
+            assertThat(store.storage().continuity().warning("box")).isPresent();
         }
 
         assertThat(store(2, System.currentTimeMillis()).warning("box")).isPresent();
@@ -127,26 +124,27 @@ class RollbackTest {
         assertThat(before.restored()).isFalse();
     }
 
-    @Test
-    void aFileFromBeforeThereWereWitnessesIsGivenOne() throws Exception {
-        dropTheCount(file);
-        shell("rm mail/*-change-* && cp mail/box.db old/");
-        assertThat(store(1).restored()).isFalse();
-        shell("cp old/box.db mail/");
-        assertThat(store(2).restored()).isTrue();
-    }
-
-    /** The copy had read the messages, but not yet the keys, when the second one came. */
+    /** The copy had read up to some page when the second one came. It may be refused, and is then salvaged. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aCopyOfARunningMailboxConfirmsNothingThatItLacks(boolean hadKeys) throws Exception {
         if (hadKeys) send("first", 1_000);
         byte[] before = Files.readAllBytes(file);
         send("second", 1_001);
-        restoreTornCopy(before, "keys");
+        byte[] after = Files.readAllBytes(file);
 
-        send("first", 2_000);
-        assertThat(send("second", 2_001)).containsExactly("a", "first", "second");
+        for (int tear = 0; tear <= before.length; tear += 4096) {
+            restoreTornCopy(before, after, tear);
+            send("first", 2_000);
+            assertThat(send("second", 2_001)).containsExactlyInAnyOrder("a", "first", "second");
+        }
+    }
+
+    @Test
+    void mailOfALaterRunComesLaterEvenIfTheNetworksTimeHasGoneBack() throws Exception {
+        send("first", 1L << 40);
+
+        assertThat(send("second", 1L << 39)).containsExactly("a", "first", "second");
     }
 
     @Test
@@ -159,13 +157,15 @@ class RollbackTest {
         assertThat(send("second", (1L << 40) + 3)).containsExactly("a", "first", "second");
     }
 
-    /** Its count of changes was read after the last one, and so agrees with the witness. */
-    @ParameterizedTest
-    @ValueSource(strings = {"keys", "continuity"})
-    void aTornCopyBesideTheOriginalWitnessIsNoticedOnce(String firstNewTree) throws Exception {
+    @Test
+    void aTornCopyBesideTheOriginalWitnessIsNoticedOnce() throws Exception {
         byte[] before = Files.readAllBytes(file);
         send("second", 1_000);
-        Files.write(file, tornCopy(before, firstNewTree));
+        byte[] torn = Files.readAllBytes(file);
+        System.arraycopy(before, 0, torn, 0, 2 * 4096);
+        Files.write(file, torn);
+        assertThatThrownBy(this::open).hasMessageContaining("is damaged");
+        OneCopyStorage.salvage(file);
 
         Continuity after = open();
         assertThat(after.restored()).isTrue();
@@ -173,112 +173,79 @@ class RollbackTest {
         assertThat(send("second", 2_000)).containsExactly("a", "second");
     }
 
-    @Test
-    void aTornCopyThatHadNoRoomToForgetAKeyDoesNotBelieveIt() throws Exception {
-        FullDisk.limitEachTransaction(file, "keys", 0);
-        byte[] before = Files.readAllBytes(file);
-        send("second", 1_000);
-        restoreTornCopy(before, "keys");
-
-        try (var store = new MailStore(file, QUOTA)) {
-            assertThatThrownBy(() -> store.store(List.of(keyed("second")), 2_000))
-                    .hasMessageContaining("full");
-            FullDisk.liftLimit(file);
-            assertThat(store.store(List.of(keyed("second")), 2_000)).containsExactly(MailStore.Verdict.SAFE);
-            assertThat(store.read(0)).hasSize(2);
-        }
-    }
-
     /** As when its message was late. */
     @Test
     void aWholeCopyKeepsItsKeysThoughTheNewestWasTakenBack() throws Exception {
         send("first", 1_000);
-        send("second", 1_001);
-        change("DELETE FROM keys WHERE stored_at = 1001", "DELETE FROM letters WHERE stream = 'second'");
-        shell("cp -a mail new && rm -r mail && mv new mail");
-
-        assertThat(send("first", 2_000)).containsExactly("a", "first");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aWholeCopyKeepsTheKeysOfAnEarlierProgram(int version) throws Exception {
-        send("first", 1_000);
-        change(
-                "CREATE TABLE earlier AS SELECT id, changes, witness, since, restored FROM continuity",
-                "DROP TABLE continuity",
-                "CREATE TABLE continuity (id INTEGER PRIMARY KEY, changes, witness, since, restored)",
-                "INSERT INTO continuity SELECT * FROM earlier",
-                "PRAGMA application_id = 0",
-                "PRAGMA user_version = " + version);
-        assertThat(open().restored()).isFalse();
+        var disk = new FullDisk();
+        try (var store = new MailStore(disk.open(file, QUOTA))) {
+            disk.commitsLeft = 1;
+            store.store(List.of(Mail.withKey(Mail.arrival("second", 0, ""), "second")), 1_001, _ -> {});
+        }
+        open();
         shell("cp -a mail new && rm -r mail && mv new mail");
 
         assertThat(send("first", 2_000)).containsExactly("a", "first");
     }
 
     @Test
-    @ExpectedToFail("A mailbox's file that fails SQLite's check is not salvaged")
     void aCopyOfARunningMailboxHasTheMailFromBeforeItBegan() throws Exception {
         byte[] before = Files.readAllBytes(file);
         send("second", 1_000);
-        restoreTornCopy(before, "letters_by_stream");
+        byte[] after = Files.readAllBytes(file);
 
-        assertThat(send("second", 2_000)).contains("a");
+        for (int tear = 0; tear <= before.length; tear += 4096) {
+            restoreTornCopy(before, after, tear);
+            assertThat(open().restored()).isTrue();
+            assertThat(send("second", 2_000)).contains("a");
+        }
     }
 
-    private void restoreTornCopy(byte[] before, String firstNewTree) throws Exception {
-        byte[] torn = tornCopy(before, firstNewTree);
+    private void restoreTornCopy(byte[] before, byte[] after, int tear) throws Exception {
+        byte[] torn = after.clone();
+        System.arraycopy(before, 0, torn, 0, tear);
         shell("cp -a mail new && rm -r mail && mv new mail");
         Files.write(file, torn);
-    }
-
-    private byte[] tornCopy(byte[] before, String firstNewTree) throws Exception {
-        int tear;
-        try (Connection database = MailFile.open(file)) {
-            tear = Integer.parseInt(MailFile.ask(
-                    database,
-                    "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = '"
-                            + firstNewTree + "'"));
+        try {
+            open();
+        } catch (StorageFailure e) {
+            assertThat(OneCopyStorage.offersSalvage(e)).isTrue();
+            OneCopyStorage.salvage(file);
         }
-        byte[] torn = Files.readAllBytes(file);
-        System.arraycopy(before, 0, torn, 0, tear);
-        return torn;
     }
 
     private Continuity open() throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            return store.continuity();
+        try (var store = Mail.open(file)) {
+            return store.storage().continuity();
         }
-    }
-
-    private void change(String... commands) throws Exception {
-        try (Connection database = MailFile.open(file)) {
-            MailFile.execute(database, commands);
-        }
-    }
-
-    private static MailStore.Arrival keyed(String name) {
-        var message = new StoredMessage(name, 0, new Address(new byte[Address.SIZE]), new byte[1]);
-        var deadline = new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0);
-        return new MailStore.Arrival(message, Bytes.ascii(name), deadline);
     }
 
     /** One run of the mailbox, in which it confirms a message whose stream and key are {@code name}. Returns all streams. */
     private List<Object> send(String name, long time) throws Exception {
-        try (var store = new MailStore(file, QUOTA)) {
-            assertThat(store.store(List.of(keyed(name)), time)).containsExactly(MailStore.Verdict.SAFE);
-            return store.read(0).values().stream().map(StoredMessage::label).toList();
+        try (MailStore store = Mail.open(file)) {
+            assertThat(store.store(List.of(Mail.withKey(Mail.arrival(name, 0, ""), name)), time, _ -> {}))
+                    .containsExactly(SAFE);
+            return Mail.read(store).stream()
+                    .map(shown -> shown.message().label())
+                    .toList();
         }
     }
 
     private void restoreWhileTheClockSays1970() throws Exception {
         store(1);
-        shell("cp old/box.db mail/");
-        new MailStore(file, QUOTA).close();
-        try (Connection database = MailFile.open(file)) {
-            MailFile.execute(database, "UPDATE continuity SET since = 1000");
-        }
+        Platform real = Platform.current();
+        var behind = (Platform) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Platform.class},
+                (_, method, arguments) ->
+                        method.getName().equals("wallClock") ? (Object) 1000L : method.invoke(real, arguments));
+        Path fresh = root.resolve("1970/box.db");
+        ScopedValue.where(Platform.SIMULATED, behind).call(() -> {
+            Mail.open(fresh).close();
+            Files.copy(fresh, file, StandardCopyOption.REPLACE_EXISTING);
+            assertThat(open().since()).isLessThan(2000);
+            return true;
+        });
     }
 
     private Continuity store(long seq) throws Exception {
@@ -287,17 +254,9 @@ class RollbackTest {
 
     /** One run of the mailbox, in which it confirms one message. */
     private Continuity store(long seq, long networkTime) throws Exception {
-        var message = new StoredMessage("a", seq, new Address(new byte[Address.SIZE]), new byte[1]);
-        var deadline = new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0);
-        try (var store = new MailStore(file, QUOTA)) {
-            store.store(List.of(new MailStore.Arrival(message, new byte[0], deadline)), networkTime);
-            return store.continuity();
-        }
-    }
-
-    private static void dropTheCount(Path mail) throws Exception {
-        try (Connection database = MailFile.open(mail)) {
-            MailFile.execute(database, "DROP TABLE continuity");
+        try (var store = Mail.open(file)) {
+            store.store(List.of(Mail.arrival("a", seq, "")), networkTime, _ -> {});
+            return store.storage().continuity();
         }
     }
 

@@ -29,8 +29,8 @@ class WrongClockIT {
         sendThroughARouterWhoseClockIs(Duration.ofDays(-30), data);
         sendThroughARouterWhoseClockIs(Duration.ZERO, data);
 
-        try (var store = new MailStore(data.resolve("mail/box.db"), 1 << 20)) {
-            assertThat(store.read(0)).hasSize(1);
+        try (var store = Mail.open(data.resolve("mail/box.db"))) {
+            assertThat(Mail.read(store)).hasSize(1);
         }
     }
 
@@ -46,7 +46,7 @@ class WrongClockIT {
         try (Daemon _ = Daemon.start(Settings.testnet(data, listen, bootstrap, false, 200_000), clock);
                 Client reader = Client.connect(data);
                 Client sender = Client.connect(data)) {
-            String address = reader.openMailbox("box");
+            String address = reader.openOneCopyMailbox("box");
             Client.await(sender.request("open", "name", "payer", "publish", false));
             Client.await(sender.send("s", address, new byte[1], "pay 100"));
             Events.next(sender, Event.Delivered.class);

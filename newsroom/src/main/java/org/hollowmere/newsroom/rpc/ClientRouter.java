@@ -127,6 +127,11 @@ public final class ClientRouter implements AutoCloseable {
      * host cannot make the router open more. By flooding it, a host can add tunnels but no guards.
      */
     public HostGroup reach(Invitation invitation) throws Problem {
+        return new HostGroup(openTransport(), invitation);
+    }
+
+    /** The same, for any group of hosts. */
+    public StreamNetwork openTransport() throws Problem {
         StreamNetwork network = onLoop(this::openDestination).orElseThrow(() -> Text.problem("router_stopped"));
         try {
             if (!Futures.completesWithin(network.ready(), firstAnswer) && !onLoop(this::hasHeardAnybody))
@@ -145,7 +150,7 @@ public final class ClientRouter implements AutoCloseable {
             network.close();
             throw Text.problem("no_safe_route");
         }
-        return new HostGroup(network, invitation);
+        return network;
     }
 
     public boolean isRunning() {

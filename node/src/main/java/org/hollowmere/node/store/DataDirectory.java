@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
@@ -26,6 +27,7 @@ public record DataDirectory(Path root) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}");
     private static final String KEY_SUFFIX = ".key";
     private static final String MAIL_SUFFIX = ".db";
+    private static final String HOSTS_SUFFIX = ".hosts";
     private static final String MAILBOX_MARK_SUFFIX = ".mailbox";
     private static final String CHECK_DISK =
             "Check that the directory belongs to you and that its disk has free space, or choose another --data.";
@@ -66,7 +68,7 @@ public record DataDirectory(Path root) {
                     "Restore that file from a backup. The mail has been left as it is. To read it under a new address,"
                             + " run `hollowmere keys delete " + name + " --yes`.");
         }
-        if (Files.exists(usedMark(name)) && Files.notExists(file)) {
+        if ((Files.exists(usedMark(name)) || isMailbox(name)) && Files.notExists(file)) {
             throw new Problem(
                     "The destination " + name + " has lost its key file, " + file + ".",
                     "Restore that file from a backup, or use `hollowmere keys import`. To give up its address and"
@@ -101,8 +103,19 @@ public record DataDirectory(Path root) {
         return root.resolve("mail").resolve(checkName(name) + MAIL_SUFFIX);
     }
 
+    /** The token of a mailbox that has hosts. It is beside the keys, since the two are all that such a mailbox needs. */
+    public Path hostsFile(String name) throws Problem {
+        return destinationKeyFile(name).resolveSibling(name + HOSTS_SUFFIX);
+    }
+
+    public boolean isMailbox(String name) throws Problem {
+        return Files.exists(mailFile(name)) || Files.exists(hostsFile(name));
+    }
+
     public List<String> mailboxNames() throws Problem {
-        return namesIn("mail", MAIL_SUFFIX);
+        var names = new TreeSet<>(namesIn("mail", MAIL_SUFFIX));
+        names.addAll(namesIn("destinations", HOSTS_SUFFIX));
+        return List.copyOf(names);
     }
 
     /** Notes beside the keys whether the name is a mailbox, so that the loss of its mail file can be noticed. */
@@ -158,14 +171,15 @@ public record DataDirectory(Path root) {
         Path file = destinationKeyFile(name);
         boolean used = Files.exists(usedMark(name));
         boolean isMailbox = Files.exists(mailFile(name));
-        if (!used && !isMailbox) requireKeys(name);
-        if (isMailbox && hasSoundKeys(name)) {
+        if (!used && !isMailbox(name)) requireKeys(name);
+        if (isMailbox(name) && hasSoundKeys(name)) {
             throw new Problem(
                     name + " is a mailbox, which needs its keys.",
                     "Delete the mailbox first, with the application socket's `delete_mailbox`.");
         }
         try {
             if (!isMailbox) markMailbox(name, false);
+            var _ = erase(hostsFile(name)); // Other keys cannot open the mail that its hosts have.
             var _ = erase(damagedKeyFile(name));
             if (used) PrivateFiles.delete(usedMark(name));
             boolean erased = erase(file);
@@ -174,6 +188,11 @@ public record DataDirectory(Path root) {
         } catch (IOException e) {
             throw Problem.cannot("delete the key file " + file, e, CHECK_DISK);
         }
+    }
+
+    /** What the router keeps for others' mailboxes, if it is a mail host. */
+    public Path mailHostFolder() {
+        return root.resolve("mail-host");
     }
 
     public Path apiSocket() {

@@ -13,6 +13,7 @@ public enum FileFormat {
     BRIDGE_KEY("hollowmere bridge key 1\n"),
     DESTINATION_KEY("hollowmere destination key 1\n"),
     ROOT_KEY("hollowmere newsroom root key 1\n"),
+    MAIL_GROUP("hollowmere mail group 1\n"),
     PEERS("hollowmere peers 1\n");
 
     private final String heading;

@@ -30,7 +30,8 @@ import org.hollowmere.store.sql.Database;
  * been checked. Whatever is wrong is thrown as {@link Database.Damaged}. For one thread at a time.
  */
 final class RecordTable implements Holdings, Closeable {
-    static final int VERSION = 1;
+    /** Mailboxes' files had 1 and 2, and the programs that wrote those leave a later one alone. */
+    static final int VERSION = 3;
 
     /** A file whose schema differs from this text in any way is taken for damaged. */
     static final List<String> SCHEMA = List.of(

@@ -7,6 +7,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Format;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
 
@@ -18,25 +19,25 @@ final class Salvage {
     private static final int BYTES = 11;
     private static final int LABEL = 1;
 
-    private final Policy policy;
+    private final Format format;
     private final Database fresh;
     private Label label;
     private boolean isOurs;
     private boolean hasForeignRecords;
     private long position;
 
-    private Salvage(Policy policy, Database fresh, Label label) {
-        this.policy = policy;
+    private Salvage(Format format, Database fresh, Label label) {
+        this.format = format;
         this.fresh = fresh;
         this.label = label;
     }
 
     /** The file is closed. Until the new one is whole, it is left as it is. */
-    static void run(Path file, Policy policy, Label owner) throws IOException {
+    static void run(Path file, Format format, Label owner) throws IOException {
         if (Platform.current().disk().freeSpace(file) < Files.size(file))
             throw new IOException("there is no room to mend its database");
         Database.replace(file, RecordTable.VERSION, RecordTable.SCHEMA, fresh -> {
-            var salvage = new Salvage(policy, fresh, owner);
+            var salvage = new Salvage(format, fresh, owner);
             RowScanner.scan(file, LABEL + 1, salvage::onLabel);
             RowScanner.scan(file, Row.COLUMN_COUNT, salvage::onRecord);
             if (salvage.hasForeignRecords && !salvage.isOurs) throw new Label.OtherGroup();
@@ -61,7 +62,7 @@ final class Salvage {
         if (bytes.length == 0 || Integer.bitCount((int) (row.number(CHECKSUM) ^ Row.crc(bytes))) > 1) return;
         Entry entry;
         try {
-            entry = policy.verify(bytes);
+            entry = format.verify(bytes);
 
         } catch (Malformed e) {
             if (row.isListed() && Encoding.isOtherVersion(e)) throw new Database.OtherVersion();

@@ -1,0 +1,223 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.hollowmere.client.Json;
+import org.hollowmere.daemon.mail.hosts.GroupFolder;
+import org.hollowmere.newsroom.rpc.ClientRouter;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Operator;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.protocol.HostStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+@Command(
+        name = "mail-hosts",
+        description = {
+            "Run a group of three hosts that keep mailboxes' mail, which they cannot read.",
+            "Each host is a router with --mail-host FILE."
+        })
+final class MailHostsCommand {
+    private static final Duration STATUS_LIMIT = Duration.ofSeconds(30);
+
+    @FunctionalInterface
+    private interface Errand<T> {
+        T run(Operator operator) throws IOException, Problem;
+    }
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            scope = ScopeType.INHERIT,
+            description = "The folder with the group's root key; keep a backup (default: ${DEFAULT-VALUE}).")
+    private Path folder = Path.of("mail-hosts");
+
+    @Command(
+            name = "found",
+            description =
+                    "Make three hosts' keys, wait until those hosts run, and open the group. It can be run again.")
+    void found(@Mixin Wait wait, @Mixin JoinOptions join) throws Problem {
+        GroupFolder group = GroupFolder.exists(folder) ? GroupFolder.open(folder) : GroupFolder.create(folder);
+        if (group.isFounded()) {
+            System.out.println("The group has been founded already. `hollowmere mail-hosts status` shows its health.");
+            return;
+        }
+        System.out.println("Give each of these files to another machine, and start its router with --mail-host FILE:");
+        for (int seat = 0; seat < Seating.SEATS; seat++) System.out.println("  " + group.hostFile(seat));
+        if (wait.minutes == 0) {
+            System.out.println("Then run this command again.");
+            return;
+        }
+        System.out.println("Waiting for all three...");
+        requireOpen(online(group, join, operator -> operator.found(wait.limit())));
+        group.markFounded();
+        System.out.println("The group is open. Give each user a token, with `hollowmere mail-hosts token NAME`.");
+    }
+
+    @Command(
+            name = "token",
+            description = "Write a token, with which its holder can keep mailboxes here. It needs no network.")
+    void token(
+            @Parameters(
+                            paramLabel = "NAME",
+                            description = "Your own name for its holder. Use it again to give them another quota.")
+                    String name,
+            @Option(
+                            names = "--quota-mib",
+                            paramLabel = "N",
+                            defaultValue = "1024",
+                            converter = Converters.Positive.class,
+                            description =
+                                    "How much unread mail all its mailboxes may hold, in MiB (default: ${DEFAULT-VALUE}).")
+                    int quotaMib,
+            @Mixin Output output)
+            throws Problem {
+        Path file = GroupFolder.open(folder).issue(DataDirectory.checkName(name), (long) quotaMib << 20);
+        output.show(Json.object("ok", true, "file", file.toString()), file.toString());
+        output.progress("Give that file to its holder in private. They can run: hollowmere listen NAME --hosts FILE");
+    }
+
+    @Command(
+            name = "status",
+            description = "Show each host's health, and how much each token holds. It fails unless all three serve.")
+    void status(@Mixin JoinOptions join, @Mixin Output output) throws Problem {
+        GroupFolder group = GroupFolder.open(folder);
+        Operator.Report report = online(group, join, operator -> operator.status(STATUS_LIMIT));
+        boolean isOpen = report.quorum().assurance().isAtLeast(Assurance.CONFIRMED);
+        var text = new ArrayList<>(List.of(
+                isOpen ? "The group is open." : "The group is closed: its mailboxes refuse mail, and cannot be read."));
+        Map<String, Object> json =
+                Json.object("open", isOpen, "hosts", hosts(group, report, text), "tokens", tokens(group, report, text));
+        report.quorum().lastBreak().ifPresent(time -> {
+            json.put("unbroken_since", time);
+            text.add(
+                    "Two hosts were out of service together until %s. Earlier mail is lost if both had old or empty disks."
+                            .formatted(Instant.ofEpochMilli(time).truncatedTo(ChronoUnit.SECONDS)));
+        });
+        output.show(json, String.join("\n", text));
+        if (report.quorum().assurance() != Assurance.ALL) {
+            throw new Problem(
+                    "Not every host serves.", "Start any that is down, or use `hollowmere mail-hosts replace SEAT`.");
+        }
+    }
+
+    @Command(
+            name = "replace",
+            description =
+                    "Write the key of a new host for a seat. It copies all mail from the other two when it starts.")
+    void replace(
+            @Parameters(paramLabel = "SEAT", description = "1, 2 or 3, as `status` shows it.") int seat,
+            // Keeps whoever has the old host from giving records to the others. Off because the old host may have the
+            // last copy of some mail. Turn it on if it may be in other hands. See
+            // journal/decisions/mailboxes-on-the-store.md.
+            @Option(names = "--seized", description = "The old host may be in other hands, so copy nothing from it.")
+                    boolean seized,
+            @Mixin Output output)
+            throws Problem {
+        if (seat < 1 || seat > Seating.SEATS)
+            throw new Problem("There is no seat " + seat + ".", "The seats are 1, 2 and 3.");
+        Path file = GroupFolder.open(folder).replace(seat - 1, !seized);
+        output.show(Json.object("ok", true, "file", file.toString()), file.toString());
+        output.progress(
+                "Start a router on the new machine with --mail-host and that file. Keep both other hosts running until"
+                        + " `hollowmere mail-hosts status` shows that it serves. Tokens stay good.");
+    }
+
+    @Command(
+            name = "accept-loss",
+            description = "Open the group again after two hosts have lost their disks, with the mail that is left.")
+    void acceptLoss(@Mixin Wait wait, @Mixin JoinOptions join) throws Problem {
+        requireOpen(online(GroupFolder.open(folder), join, operator -> operator.acceptLoss(wait.limit())));
+        System.out.println("The group is open.");
+    }
+
+    private static List<Map<String, Object>> hosts(GroupFolder group, Operator.Report report, List<String> text) {
+        var hosts = new ArrayList<Map<String, Object>>();
+        for (Seating seating : group.seatings()) {
+            HostStatus status = report.hosts().get(seating.host());
+            String state = status == null ? "silent" : status.state().name().toLowerCase(Locale.ROOT);
+            Map<String, Object> host =
+                    Json.object("seat", seating.seat() + 1, "host", seating.number(), "state", state);
+            hosts.add(host);
+            String line = "Seat %d (host-%d.key): %s"
+                    .formatted(seating.seat() + 1, seating.number(), state.replace('_', ' '));
+            text.add(
+                    status == null
+                            ? line
+                            : line + ", %d MiB, %d%% full".formatted(status.bytes() >> 20, status.percentFull()));
+            if (status == null) continue;
+            List<String> warnings =
+                    status.warnings().stream().map(HostStatus.Warning::text).toList();
+            host.putAll(
+                    Json.object("bytes", status.bytes(), "percent_full", status.percentFull(), "warnings", warnings));
+            warnings.forEach(warning -> text.add("  " + warning));
+        }
+        return hosts;
+    }
+
+    private static List<Map<String, Object>> tokens(GroupFolder group, Operator.Report report, List<String> text)
+            throws Problem {
+        var tokens = new ArrayList<Map<String, Object>>();
+        for (GroupFolder.Tenant tenant : report.hosts().isEmpty() ? List.<GroupFolder.Tenant>of() : group.tenants()) {
+            long bytes = report.hosts().values().stream()
+                    .mapToLong(host -> host.accounts().getOrDefault(tenant.account(), 0L))
+                    .max()
+                    .orElse(0);
+            tokens.add(Json.object("name", tenant.name(), "bytes", bytes, "quota", tenant.quotaBytes()));
+            text.add("Token %s: %d of %d MiB"
+                    .formatted(tenant.name(), Math.ceilDiv(bytes, 1 << 20), tenant.quotaBytes() >> 20));
+        }
+        return tokens;
+    }
+
+    private static <T> T online(GroupFolder group, JoinOptions join, Errand<T> errand) throws Problem {
+        try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
+            Operator operator = group.operator(router.openTransport());
+            T result = errand.run(operator);
+            group.learn(operator.group().view());
+            return result;
+        } catch (IOException e) {
+            throw Problem.cannot("reach the hosts", e, "Check this machine's connection, and try again.");
+        }
+    }
+
+    private static void requireOpen(Operator.Opening opening) throws Problem {
+        switch (opening) {
+            case OPEN -> {}
+            case CATCHING_UP -> throw new Problem("The hosts are still catching up.", "Run this command again.");
+            case HOST_MISSING ->
+                throw new Problem(
+                        "Not all three hosts answer. Nothing was changed.", "Start them, and run this command again.");
+            case LOSS ->
+                throw new Problem(
+                        "The group has served before, and two hosts have empty disks. Nothing was changed.",
+                        "Bring a disk back, or run `hollowmere mail-hosts accept-loss`.");
+            case NOT_ALLOWED -> throw new Problem("The hosts do not take this folder's key.", "Check --dir.");
+        }
+    }
+
+    static final class Wait {
+        @Option(
+                names = "--wait-minutes",
+                paramLabel = "N",
+                description = "How long to wait for the hosts (default: ${DEFAULT-VALUE}).")
+        private int minutes = 60;
+
+        Duration limit() {
+            return Duration.ofMinutes(minutes);
+        }
+    }
+}

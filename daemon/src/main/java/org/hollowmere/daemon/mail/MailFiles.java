@@ -1,0 +1,210 @@
+package org.hollowmere.daemon.mail;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.Placement.Unsuitable;
+import org.hollowmere.daemon.mail.box.OneCopyStorage;
+import org.hollowmere.daemon.mail.box.Storage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.daemon.mail.hosts.HostedStorage;
+import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.daemon.mail.upgrade.OldMail;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the data directory says of each mailbox: it has a mail file, or a token, or both while it moves to its hosts. The
+ * methods wait for the disk, and each name is for one thread at a time.
+ */
+final class MailFiles {
+    /** The {@link #stamp} of a mailbox whose file is missing. */
+    static final String NO_FILE = "";
+
+    /** @param token null for one copy */
+    record Plan(String name, Seed keys, @Nullable Token token, boolean salvages) {}
+
+    private final DataDirectory directory;
+    private final long quotaBytes;
+    /** The mailboxes whose file has been there since the router started. */
+    private final Set<String> hadAFile = ConcurrentHashMap.newKeySet();
+
+    MailFiles(DataDirectory directory, long quotaBytes) {
+        this.directory = directory;
+        this.quotaBytes = quotaBytes;
+    }
+
+    boolean exists(String name) throws Problem {
+        return directory.isMailbox(name) || isLost(name);
+    }
+
+    /** It makes nothing but the keys. */
+    Plan plan(String name, Placement wanted) throws Problem, Unsuitable {
+        boolean salvages = wanted instanceof Placement.Salvage;
+        if ((wanted instanceof Placement.AsBefore || salvages) && !exists(name)) {
+            throw new Unsuitable(
+                    "A new mailbox must say where its mail is kept. Give it \"hosts\", a token from the operator of a group of mail hosts."
+                            + " Or give it \"one_copy\": true, and its mail is lost with this disk.");
+        }
+        Token token = wanted instanceof Placement.Hosts(Token given) ? renewed(name, given) : savedToken(name);
+        if (wanted instanceof Placement.OneCopy && token != null) throw cannotMove();
+        return new Plan(name, directory.destinationKeys(name), token, salvages);
+    }
+
+    Storage openOneCopy(Plan plan) throws Problem, StorageFailure {
+        try {
+            return openOneCopy(plan.name());
+        } catch (StorageFailure e) {
+            Path file = directory.mailFile(plan.name());
+            if (!plan.salvages() || !OneCopyStorage.offersSalvage(e)) throw e;
+            OneCopyStorage.salvage(file);
+            return openOneCopy(plan.name());
+        }
+    }
+
+    private Storage openOneCopy(String name) throws Problem, StorageFailure {
+        Path file = directory.mailFile(name);
+        boolean isLost = isLost(name);
+        // Such a file is probably being replaced by a backup, which would take the place of all that a new one had
+        // confirmed. After a restart promise 4 forbids waiting for that.
+        if (isLost && hadAFile.contains(name)) {
+            throw lostFile(name, "Put a backup in its place. To start empty, restart the router and open the mailbox.");
+        }
+        if (Files.exists(file)) hadAFile.add(name);
+        OldMail.upgrade(file);
+        Storage storage = OneCopyStorage.open(file, quotaBytes, isLost);
+        hadAFile.add(name);
+        try {
+            directory.markMailbox(name, true);
+        } catch (IOException e) {
+            LoggerFactory.getLogger("mail")
+                    .debug("Cannot mark a mailbox: {}", e.getMessage()); // Mail must be readable on a full disk.
+        }
+        return storage;
+    }
+
+    /** The token is saved only once its hosts have answered, so an {@code open} that fails leaves nothing. */
+    Storage openHosted(Plan plan, Token token, RpcTransport transport, Runnable hangUp) throws Problem, StorageFailure {
+        String name = plan.name();
+        var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, newer -> trySave(name, newer));
+        Path file = directory.mailFile(name);
+        try {
+            if (Files.notExists(directory.hostsFile(name))) hosted.probe();
+            if (Files.exists(file)) move(name, token, hosted);
+            save(name, token);
+            directory.markMailbox(name, false);
+            return hosted;
+        } catch (IOException e) {
+            throw diskFailure(name, e);
+        }
+    }
+
+    /** Its storage is closed. */
+    void delete(String name) throws Problem, IOException {
+        directory.markMailbox(name, false);
+        if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
+        OneCopyStorage.delete(directory.mailFile(name));
+    }
+
+    /** Empty if the name is not a mailbox's. A backup may have the file's size and date, but not its time of change. */
+    Optional<String> stamp(String name) throws Problem, IOException {
+        if (!exists(name)) return Optional.empty();
+        Path file = Files.exists(directory.mailFile(name)) ? directory.mailFile(name) : directory.hostsFile(name);
+        if (file.toFile().length() == 0) return Optional.of(NO_FILE);
+        return Optional.of(Files.readAttributes(file, "unix:ino,size,ctime").toString());
+    }
+
+    Problem lostFile(String name, String hint) throws Problem {
+        return new Problem(
+                "The mailbox " + name + " has lost its mail file, " + directory.mailFile(name) + ", and is offline.",
+                hint);
+    }
+
+    private boolean isLost(String name) throws Problem {
+        return directory.mailboxesWithoutTheirFile().contains(name);
+    }
+
+    /**
+     * With the token saved, the file is only ever copied again: nothing is read from it or added to it. So the hosts never
+     * have mail that has since been acknowledged here.
+     */
+    private void move(String name, Token token, HostedStorage hosted) throws Problem, StorageFailure, IOException {
+        try (Storage here = openOneCopy(name)) {
+            long needed = HostedStorage.roomNeededFor(here);
+            if (needed > token.quotaBytes()) {
+                throw new Problem(
+                        "The mailbox %s holds %d MiB, which is more than that token allows."
+                                .formatted(name, Math.ceilDiv(needed, 1 << 20)),
+                        "Read some of its mail first, or ask for a token with a larger quota.");
+            }
+            save(name, token);
+            hosted.copyFrom(here);
+        }
+        directory.markMailbox(name, false);
+        OneCopyStorage.delete(directory.mailFile(name));
+    }
+
+    private Token renewed(String name, Token given) throws Problem, Unsuitable {
+        Token saved;
+        try {
+            saved = savedToken(name);
+        } catch (Problem damaged) {
+            return given;
+        }
+        if (saved != null && !saved.group().equals(given.group())) throw cannotMove();
+        return saved == null ? given : given.knowing(saved.view());
+    }
+
+    private @Nullable Token savedToken(String name) throws Problem {
+        Path file = directory.hostsFile(name);
+        String hint = "Its mail is safe with its hosts. Open the mailbox with its token.";
+        try {
+            return Files.exists(file) ? Token.parse(Files.readString(file, StandardCharsets.ISO_8859_1)) : null;
+        } catch (IOException e) {
+            throw Problem.cannot("read " + file, e, hint);
+        } catch (Malformed e) {
+            throw new Problem(file + " is damaged: " + e.getMessage() + ".", hint);
+        }
+    }
+
+    private synchronized void save(String name, Token token) throws Problem, IOException {
+        Path file = directory.hostsFile(name);
+        String text = token.revealText() + "\n";
+        if (Files.exists(file) && text.equals(Files.readString(file, StandardCharsets.ISO_8859_1))) return;
+        PrivateFiles.replace(file, text.getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    /** Any one host of the old token can tell the next run of the others. */
+    private void trySave(String name, Token token) {
+        try {
+            if (Files.exists(directory.hostsFile(name))) save(name, token);
+        } catch (Problem | IOException e) {
+            LoggerFactory.getLogger("mail")
+                    .warn("Cannot note that a mailbox's host has been replaced: {}", e.getMessage());
+        }
+    }
+
+    private static StorageFailure diskFailure(String name, IOException cause) {
+        return new StorageFailure(
+                Kind.DISK_FULL,
+                "Cannot write the files of the mailbox " + name + ": " + Problem.describe(cause) + ".",
+                "Check that the disk has free space.");
+    }
+
+    private static Unsuitable cannotMove() {
+        return new Unsuitable(
+                "That mailbox's mail is with another group of hosts. Open it as before, and read its mail."
+                        + " Then use \"delete_mailbox\", and open it anew: it keeps its address.");
+    }
+}

@@ -1,0 +1,92 @@
+package org.hollowmere.daemon.mail;
+
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.node.RouterLoop;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one mailbox's work on its {@link MailStore}, off the router's thread. Its callers each bound their own jobs. */
+final class StorageJobs {
+    static final long RETRY_MILLIS = 1_000;
+
+    @FunctionalInterface
+    interface Job<T> {
+        T run(MailStore store) throws StorageFailure;
+    }
+
+    private final RouterLoop loop;
+    private final Executor threads;
+    private final Consumer<StorageFailure> onTrouble;
+    private @Nullable MailStore store;
+    private int running;
+    private @Nullable Runnable whenIdle;
+    private boolean isStopped;
+
+    StorageJobs(RouterLoop loop, Executor threads, Consumer<StorageFailure> onTrouble) {
+        this.loop = loop;
+        this.threads = threads;
+        this.onTrouble = onTrouble;
+    }
+
+    /** Null until it is loaded. */
+    @Nullable
+    MailStore store() {
+        return store;
+    }
+
+    void onLoaded(MailStore loaded) {
+        store = loaded;
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    /** One of the two callbacks follows, on the router's thread. */
+    <T> void run(Job<T> job, Consumer<T> onDone, Consumer<StorageFailure> onFailure) {
+        MailStore loaded = store;
+        if (isStopped || loaded == null) {
+            var offline = new StorageFailure(Kind.UNAVAILABLE, "The mailbox is offline.", "Open it again.");
+            loop.defer(() -> onFailure.accept(offline));
+            return;
+        }
+        running++;
+        threads.execute(() -> {
+            try {
+                T result = job.run(loaded);
+                end(() -> onDone.accept(result));
+            } catch (StorageFailure e) {
+                report(e);
+                end(() -> onFailure.accept(e));
+            } catch (RuntimeException | Error bug) {
+                end(() -> {
+                    throw bug;
+                });
+            }
+        });
+    }
+
+    /** From any thread. */
+    void report(StorageFailure failure) {
+        loop.execute(() -> {
+            if (!isStopped) onTrouble.accept(failure);
+        });
+    }
+
+    /** No more work begins. The action follows when all has ended. */
+    void stop(Runnable then) {
+        isStopped = true;
+        if (running == 0) then.run();
+        else whenIdle = then;
+    }
+
+    private void end(Runnable callback) {
+        loop.execute(() -> {
+            callback.run();
+            if (--running == 0 && whenIdle != null) whenIdle.run();
+        });
+    }
+}

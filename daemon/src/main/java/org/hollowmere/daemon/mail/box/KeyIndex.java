@@ -1,0 +1,150 @@
+package org.hollowmere.daemon.mail.box;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.box.Storage.Item;
+import org.hollowmere.daemon.mail.box.Storage.Name;
+import org.hollowmere.daemon.mail.box.Storage.Page;
+import org.hollowmere.daemon.mail.box.Storage.Section;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that a mailbox has seen. A key is stored in its message until that is erased, and only then in a record of keys.
+ * So no disk, however old or torn, has a key that stands for a message which was never read.
+ *
+ * <p>Keys outlive their messages, and no reader can delete them. So they have a quota of their own, of the same size, and
+ * then a {@link KeyReserve}.
+ */
+final class KeyIndex {
+    static final String KEYS = "CREATE TABLE keys (digest BLOB PRIMARY KEY, stored_at, parcel, seq) WITHOUT ROWID";
+    static final String RECORDS = "CREATE TABLE key_records (position BLOB PRIMARY KEY, newest, charge) WITHOUT ROWID";
+
+    private static final int CHARGE_PER_KEY = 64;
+    private static final int LEAST_CHARGE_PER_RECORD = 512;
+    private static final int QUOTA_PER_RESERVE = 4;
+    private static final long MEASURE_EVERY_MILLIS = Duration.ofHours(1).toMillis();
+
+    private record Known(long storedAt, boolean isThatLetter) {}
+
+    private final Storage storage;
+    private final Scratch scratch;
+    /** For each writer, the last of its records that has been loaded. It writes them one after the other. */
+    private final Map<Long, Position> loaded = new HashMap<>();
+
+    private long charged;
+    private @Nullable Long measuredAt;
+    private boolean isLoaded;
+    private boolean hasHadRoom;
+    private @Nullable KeyReserve reserve;
+
+    KeyIndex(Storage storage, Scratch scratch) {
+        this.storage = storage;
+        this.scratch = scratch;
+    }
+
+    /** Fetches the records that it has not seen. For one thread at a time. */
+    void load() throws StorageFailure, Malformed {
+        for (Position after = Position.START; ; ) {
+            Page page = storage.list(Section.KEYS, after);
+            for (Item item : page.items()) {
+                Position position = item.name().position();
+                after = loaded.merge(
+                        position.writer(), position, (last, _) -> last.count() >= position.count() ? last : position);
+                if (after == position) add(position, MessageKey.parse(item.body()));
+            }
+            if (!page.more()) break;
+        }
+        synchronized (this) {
+            if (!isLoaded) measuredAt = null;
+            isLoaded = true;
+        }
+    }
+
+    /** Of a record that has been fetched or written. */
+    synchronized void add(Position record, List<MessageKey> keys) throws StorageFailure {
+        for (MessageKey key : keys) {
+            scratch.update(
+                    "INSERT INTO keys VALUES (?1, ?2, NULL, NULL) ON CONFLICT DO UPDATE SET stored_at = ?2, parcel = NULL WHERE stored_at <= ?2",
+                    key.digest(),
+                    key.storedAt());
+        }
+        long newest = keys.stream().mapToLong(MessageKey::storedAt).max().orElse(0);
+        long charge = Math.max(LEAST_CHARGE_PER_RECORD, (long) keys.size() * CHARGE_PER_KEY);
+        scratch.update("REPLACE INTO key_records VALUES (?, ?, ?)", record, newest, charge);
+    }
+
+    /** Whether a message with that key need not be stored. False if that is not known yet. */
+    synchronized boolean has(byte[] digest, long networkTime) throws StorageFailure {
+        Known known = find(digest, Position.START, 0);
+        return known != null && networkTime - known.storedAt <= MessageKey.LIFE_MILLIS;
+    }
+
+    /** Whether a stored letter is the one that is shown of those with its key. The first that is asked about is. */
+    synchronized boolean claim(Parcel parcel, Parcel.Letter letter) throws StorageFailure {
+        Known known = find(letter.digest(), parcel.position(), letter.seq());
+        if (known != null && Math.abs(parcel.storedAt() - known.storedAt) <= MessageKey.LIFE_MILLIS)
+            return known.isThatLetter;
+        if (known == null || known.storedAt < parcel.storedAt()) {
+            scratch.update(
+                    "REPLACE INTO keys VALUES (?, ?, ?, ?)",
+                    letter.digest(),
+                    parcel.storedAt(),
+                    parcel.position(),
+                    letter.seq());
+        }
+        return true;
+    }
+
+    /** Takes room for a new key, if there is any. */
+    synchronized boolean admit(Address sender, long networkTime) throws StorageFailure {
+        if (measuredAt == null || Math.abs(networkTime - measuredAt) > MEASURE_EVERY_MILLIS) {
+            charged = scratch.number(
+                    "SELECT total(charge) FROM key_records WHERE newest >= ?", networkTime - MessageKey.LIFE_MILLIS);
+            measuredAt = networkTime;
+        }
+        if (charged < storage.quotaBytes()) hasHadRoom |= isLoaded;
+        else if (!reserve(networkTime).take(sender, networkTime)) return false;
+        charged += CHARGE_PER_KEY;
+        return true;
+    }
+
+    /** Some of the records whose keys cannot keep out any message that was stored from that time on. */
+    List<Name> expiredBy(long time) throws StorageFailure {
+        return scratch.query(
+                "SELECT position FROM key_records WHERE newest < ? LIMIT " + Storage.MAX_RECORDS,
+                row -> new Name(Section.KEYS, ParcelIndex.position(row)),
+                time - MessageKey.LIFE_MILLIS);
+    }
+
+    synchronized void onErased(List<Name> records) throws StorageFailure {
+        for (Name name : records) scratch.update("DELETE FROM key_records WHERE position = ?", name.position());
+    }
+
+    synchronized void forgetExpiredBy(long time) throws StorageFailure {
+        scratch.update("DELETE FROM keys WHERE stored_at < ?", time - MessageKey.LIFE_MILLIS);
+    }
+
+    private @Nullable Known find(byte[] digest, Position parcel, long seq) throws StorageFailure {
+        List<Known> found = scratch.query(
+                "SELECT stored_at, parcel IS ? AND seq = ? FROM keys WHERE digest = ?",
+                row -> new Known(row.getLong(1), row.getBoolean(2)),
+                parcel,
+                seq,
+                digest);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    /** So that restarts do not refill it, the newest key of an earlier run counts as having emptied it. */
+    private KeyReserve reserve(long networkTime) throws StorageFailure {
+        if (reserve != null) return reserve;
+        long size = storage.quotaBytes() / CHARGE_PER_KEY / QUOTA_PER_RESERVE;
+        long fullAt = hasHadRoom ? networkTime : scratch.number("SELECT max(newest) FROM key_records");
+        reserve = new KeyReserve(size, MessageKey.LIFE_MILLIS, fullAt);
+        if (!hasHadRoom) reserve.empty();
+        return reserve;
+    }
+}

@@ -1,0 +1,127 @@
+package org.hollowmere.daemon.mail.box;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.hollowmere.daemon.mail.box.Storage.Name;
+import org.hollowmere.daemon.mail.box.Storage.Section;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this run of a mailbox has written: which of its parcels are on their way, confirmed, or to be taken back. The newest
+ * are kept for a reader that keeps up, which then need not fetch them.
+ */
+final class OwnRecords {
+    private static final int MAX_KEPT_BYTES = 2 << 20;
+    private static final long EPOCH_SECONDS = 3600;
+
+    private final long writer = new SecureRandom().nextLong();
+    private final NavigableSet<Long> unsettled = new TreeSet<>();
+    private final NavigableMap<Long, Parcel> kept = new TreeMap<>();
+    /** Bounded by the batches in flight, since nothing new is written until these are erased. */
+    private final SequencedSet<Name> retracted = new LinkedHashSet<>();
+    /** When each epoch began, by the count of its first record. It grows by an entry an hour. */
+    private final NavigableMap<Long, Long> epochs = new TreeMap<>();
+
+    private final long firstEpoch;
+    private long newestParcel;
+    private long count;
+    private long keptBytes;
+    private long newestNotKept;
+    private boolean keeping;
+
+    OwnRecords(long firstEpoch) {
+        this.firstEpoch = firstEpoch;
+    }
+
+    synchronized Position next(long networkTime) {
+        long now = Math.max(firstEpoch, networkTime / 1000);
+        count++;
+        if (epochs.isEmpty() || now - epochs.lastEntry().getValue() > EPOCH_SECONDS) epochs.put(count, now);
+        return at(count);
+    }
+
+    synchronized Position nextParcel(long networkTime) {
+        Position position = next(networkTime);
+        unsettled.add(count);
+        newestParcel = count;
+        return position;
+    }
+
+    /** Once it has written anything. */
+    synchronized Position at(long number) {
+        return new Position(epochs.floorEntry(Math.max(1, number)).getValue(), writer, number);
+    }
+
+    boolean has(Position position) {
+        return position.writer() == writer;
+    }
+
+    synchronized void onConfirmed(Parcel parcel) {
+        unsettled.remove(parcel.position().count());
+        kept.put(parcel.position().count(), parcel);
+        keptBytes += parcel.size();
+        while (keptBytes > (keeping ? MAX_KEPT_BYTES : 0)) dropOldest();
+    }
+
+    /** {@code written} are the records that may have been, all the same. */
+    synchronized void onFailed(List<Parcel> parcels, List<Name> written) {
+        retracted.addAll(written);
+        parcels.forEach(parcel -> unsettled.remove(parcel.position().count()));
+    }
+
+    /** The newest first, so that an undo that is cut short leaves no gap. */
+    synchronized List<Name> retracted() {
+        return retracted.reversed().stream().limit(Storage.MAX_RECORDS).toList();
+    }
+
+    synchronized void onErased(List<Name> names) {
+        names.forEach(retracted::remove);
+    }
+
+    /** Every parcel up to this count is confirmed, or never will be. */
+    synchronized long settledUpTo() {
+        return unsettled.isEmpty() ? count : unsettled.first() - 1;
+    }
+
+    /** The time at which the first parcel after that count was stored, or an earlier one. With none, it is {@code now}. */
+    synchronized long oldestAfter(long number, long now) {
+        return number >= newestParcel
+                ? now
+                : Math.min(now, 1000 * at(number + 1).began());
+    }
+
+    /** The parcels that a listing which begins after this call must leave out. */
+    synchronized List<Position> hidden() {
+        return retracted.stream()
+                .filter(name -> name.section() == Section.PARCELS)
+                .map(Name::position)
+                .toList();
+    }
+
+    /** The confirmed parcels in that range of counts, which it then forgets. Null if it has not kept them all. */
+    synchronized @Nullable List<Parcel> take(long after, long upTo) {
+        if (after < newestNotKept) return null;
+        var parcels = new ArrayList<>(kept.subMap(after, false, upTo, true).values());
+        while (!kept.isEmpty() && kept.firstKey() <= upTo) dropOldest();
+        return parcels;
+    }
+
+    /** Whether there is a reader to keep parcels for. */
+    synchronized void keep(boolean wanted) {
+        keeping = wanted;
+        while (!wanted && !kept.isEmpty()) dropOldest();
+    }
+
+    private void dropOldest() {
+        var oldest = kept.pollFirstEntry();
+        keptBytes -= oldest.getValue().size();
+        newestNotKept = Math.max(newestNotKept, oldest.getKey());
+    }
+}

@@ -1,0 +1,88 @@
+package org.hollowmere.daemon.mail.box;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.mail.box.Storage.Item;
+import org.hollowmere.daemon.mail.box.Storage.Name;
+import org.hollowmere.daemon.mail.box.Storage.Section;
+import org.hollowmere.store.wire.Encoding;
+
+/** Some messages of one stream, in order. They are one record, so a host has all of them or none. */
+record Parcel(Position position, Object label, Address from, long storedAt, List<Letter> letters) {
+    /** What a letter adds to a parcel besides its data, at most. */
+    static final int LETTER_OVERHEAD = 32;
+
+    private static final int VERSION = 1;
+    private static final int BYTES_ON_DISK = 8 << 10;
+
+    /** @param digest of its key, or empty */
+    record Letter(long seq, byte[] digest, byte[] data) {}
+
+    /** Its record, after its note if it needs one from the start. */
+    List<Item> toItems() {
+        var out = new WireWriter(size()).u8(VERSION).flag(label instanceof Long);
+        Encoding.writeText(out, label.toString());
+        out.bytes(from.reveal()).i64(storedAt);
+        for (Letter letter : letters) {
+            out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
+            out.u32(letter.data.length).bytes(letter.data);
+        }
+        var items = new ArrayList<Item>();
+        if (hasReadersLabel()) items.add(new Note(position, label.toString(), 0).toItem());
+        items.add(new Item(new Name(Section.PARCELS, position), 0, out.toBytes()));
+        return items;
+    }
+
+    /** A disk writes a parcel anew for each ack of a part, so it keeps them short. */
+    boolean hasRoomOnDiskFor(StoredMessage message) {
+        return size() + message.data().length <= BYTES_ON_DISK;
+    }
+
+    /** Those letters keep only their keys. */
+    Parcel withoutDataBelow(long seq) {
+        List<Letter> left = letters.stream()
+                .map(it -> it.seq < seq ? new Letter(it.seq, it.digest, new byte[0]) : it)
+                .toList();
+        return new Parcel(position, label, from, storedAt, left);
+    }
+
+    boolean hasReadersLabel() {
+        return !StreamLabels.isRouters(label.toString());
+    }
+
+    /** A little more than its length as bytes. */
+    int size() {
+        return 64
+                + 3 * label.toString().length()
+                + letters.stream()
+                        .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
+                        .sum();
+    }
+
+    static Parcel of(Item item) throws Malformed {
+        var in = new WireReader(item.body());
+        Encoding.version(in, VERSION, VERSION);
+        Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
+        Address from = new Address(in.bytes(Address.SIZE));
+        long storedAt = in.i64();
+        var letters = new ArrayList<Letter>();
+        do
+            letters.add(new Letter(
+                    in.i64(), in.bytes(in.u8()), in.bytes((int) Math.min(in.u32(), Message.MAX_DATA + 1))));
+        while (in.remaining() > 0);
+        return new Parcel(item.name().position(), label, from, storedAt, letters);
+    }
+
+    private static Object number(String digits) throws Malformed {
+        try {
+            return Long.valueOf(digits);
+        } catch (NumberFormatException _) {
+            throw new Malformed("a label is not a number");
+        }
+    }
+}

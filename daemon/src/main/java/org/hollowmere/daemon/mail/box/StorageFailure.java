@@ -1,0 +1,67 @@
+package org.hollowmere.daemon.mail.box;
+
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.problem.Problem;
+
+/** Why a mailbox's {@link Storage} has not done what it was asked, and what its owner can do. */
+public final class StorageFailure extends Exception {
+    private static final long serialVersionUID = 1;
+
+    public enum Kind {
+        OVER_QUOTA,
+        /** Or it cannot be written or read for some other reason, which may pass. */
+        DISK_FULL,
+        LATE,
+        /** Too few hosts answer, or the mailbox is still being loaded. */
+        UNAVAILABLE,
+        /** Trying again will not help, until somebody has changed the files. */
+        DAMAGED
+    }
+
+    private final Kind kind;
+    private final Problem problem;
+    private final boolean wroteNothing;
+
+    public StorageFailure(Kind kind, String what, String hint) {
+        this(kind, new Problem(what, hint), false);
+    }
+
+    private StorageFailure(Kind kind, Problem problem, boolean wroteNothing) {
+        super(problem.getMessage(), null, false, false);
+        this.kind = kind;
+        this.problem = problem;
+        this.wroteNothing = wroteNothing;
+    }
+
+    public static StorageFailure late() {
+        return new StorageFailure(Kind.LATE, "A message could not be stored in its time.", "Its sender is told.");
+    }
+
+    public static StorageFailure unreadable(Malformed cause) {
+        return new StorageFailure(
+                Kind.DAMAGED,
+                "A record of the mailbox cannot be read: " + cause.getMessage() + ".",
+                "It has been left as it is. If a later version of Hollowmere wrote it, run that version.");
+    }
+
+    public static boolean is(Exception failure, Kind kind) {
+        return failure instanceof StorageFailure it && it.kind == kind;
+    }
+
+    /** The same, of a change that is known to have had no effect. */
+    public StorageFailure withNothingWritten() {
+        return new StorageFailure(kind, problem, true);
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    public Problem problem() {
+        return problem;
+    }
+
+    boolean wroteNothing() {
+        return wroteNothing;
+    }
+}

@@ -1,0 +1,307 @@
+package org.hollowmere.daemon.mail.hosts;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.box.Continuity;
+import org.hollowmere.daemon.mail.box.Position;
+import org.hollowmere.daemon.mail.box.Storage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.daemon.mail.hosts.MailFormat.Type;
+import org.hollowmere.node.Deadline;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.client.Slice;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.rpc.RpcTransport;
+
+/** A mailbox's records, sealed, on a group of hosts. Nothing counts until two hosts that serve have said so. */
+public final class HostedStorage implements Storage {
+    /** With the time that a router takes to start, a closed group is known within the 45 s of promise 4. */
+    private static final int RETRIES_OF_PATIENCE = 25;
+
+    private static final byte[] NO_CREDENTIAL = {};
+    private static final List<Section> SECTIONS = List.of(Section.KEYS, Section.NOTES, Section.PARCELS);
+
+    @FunctionalInterface
+    private interface Call<T> {
+        T make(Patience patience) throws InterruptedIOException;
+    }
+
+    private final GroupClient group;
+    private final Runnable hangUp;
+    private final MailFormat.Sealer sealer;
+    private final Consumer<Token> onNewHost;
+    private final Duration patience;
+    private volatile Token token;
+    private volatile long unbrokenSince;
+
+    /** @param onNewHost is told when a host has been replaced */
+    public HostedStorage(RpcTransport network, Runnable hangUp, Seed keys, Token token, Consumer<Token> onNewHost) {
+        group = new GroupClient(network, new MailFormat(token.group()), token.view(), List.of());
+        this.hangUp = hangUp;
+        this.token = token;
+        this.onNewHost = onNewHost;
+        sealer = new MailFormat.Sealer(keys, token);
+        patience = network.timeouts().retry().multipliedBy(RETRIES_OF_PATIENCE);
+    }
+
+    /** What that storage's unread mail would count against a token's quota. */
+    public static long roomNeededFor(Storage other) throws StorageFailure {
+        long[] bytes = {0};
+        other.forEachPage(
+                Section.PARCELS,
+                items -> items.forEach(item ->
+                        bytes[0] += item.body().length + Crypto.TAG + MailFormat.HEADER_BYTES + MailFormat.ROW_BYTES));
+        return bytes[0];
+    }
+
+    /** It can be repeated. */
+    public void copyFrom(Storage other) throws StorageFailure {
+        for (Section section : SECTIONS) {
+            other.forEachPage(section, items -> {
+                for (List<Entry> some : batches(items.stream().map(sealer::seal).toList()))
+                    putWhole(some, NO_CREDENTIAL, patience);
+            });
+        }
+    }
+
+    @Override
+    public Receipt receipt() {
+        return Receipt.STORED;
+    }
+
+    @Override
+    public boolean isRemote() {
+        return true;
+    }
+
+    @Override
+    public Continuity continuity() {
+        return Continuity.ofHosts(unbrokenSince);
+    }
+
+    @Override
+    public long quotaBytes() {
+        return token.quotaBytes();
+    }
+
+    @Override
+    public void probe() throws StorageFailure {
+        confirm(call(group::greet, patience));
+    }
+
+    @Override
+    public void append(List<Item> items, Deadline deadline, long networkTime) throws StorageFailure {
+        long left = Math.min(deadline.millisLeft(), 60_000);
+        // A long message may take all its time on a slow line.
+        boolean isLong = items.stream().mapToInt(item -> item.body().length).sum() > MAX_BYTES / 8;
+        Duration limit = isLong || left < patience.toMillis() ? Duration.ofMillis(left) : patience;
+        putWhole(items.stream().map(sealer::seal).toList(), Bytes.of(networkTime + left), limit);
+    }
+
+    @Override
+    public void write(List<Item> items) throws StorageFailure {
+        put(items.stream().map(sealer::seal).toList());
+    }
+
+    @Override
+    public void erase(List<Name> names) throws StorageFailure {
+        put(names.stream().map(name -> unsealed(Type.TOMBSTONE, name)).toList());
+    }
+
+    @Override
+    public Page list(Section section, Position after) throws StorageFailure {
+        Optional<RecordId> from = Optional.of(sealer.id(new Name(section, after)));
+        var items = new ArrayList<Item>();
+        while (items.isEmpty() && from.isPresent()) {
+            Optional<RecordId> start = from;
+            Slice slice =
+                    call(wait -> group.scan(sealer.box(section), start, NO_CREDENTIAL, wait), patience.multipliedBy(2));
+            confirm(slice.quorum());
+            Set<RecordId> erased = repair(slice);
+            for (Found found : slice.found()) {
+                if (!erased.contains(found.entry().id())) items.add(open(section, found.entry()));
+            }
+            from = slice.next();
+        }
+        return new Page(items, from.isPresent());
+    }
+
+    /** A floor stops below the oldest record that is left, so it erases only tombstones, and what an old disk brings back. */
+    @Override
+    public void compact(long networkTime) throws StorageFailure {
+        long ofParcels = floorBelow(Section.PARCELS, networkTime);
+        long ofKeys = floorBelow(Section.KEYS, networkTime);
+        for (Type type : List.of(Type.FLOOR, Type.FLOOR_OF_TOMBSTONES)) {
+            put(SECTIONS.stream()
+                    .map(section -> unsealed(
+                            type, new Name(section, new Position(section == Section.KEYS ? ofKeys : ofParcels, 0, 0))))
+                    .toList());
+        }
+    }
+
+    @Override
+    public void close() {
+        group.close();
+        hangUp.run();
+    }
+
+    private long floorBelow(Section section, long networkTime) throws StorageFailure {
+        List<Item> oldest = list(section, Position.START).items();
+        long seconds = Math.max(0, networkTime / 1000);
+        return oldest.isEmpty()
+                ? seconds
+                : Math.min(seconds, oldest.getFirst().name().position().began());
+    }
+
+    /**
+     * Writes back the records that some host has not listed, which either lacks them or has their tombstones. Returns those
+     * that are erased. One host's word is not taken for that.
+     */
+    private Set<RecordId> repair(Slice slice) throws StorageFailure {
+        long listings = slice.quorum().standings().size()
+                + slice.quorum().failures().values().stream()
+                        .filter(why -> why.reason() == Refusal.Reason.CATCHING_UP)
+                        .count();
+        var erased = new HashSet<RecordId>();
+        for (List<Entry> some : batches(slice.found().stream()
+                .filter(it -> it.holders() < listings)
+                .map(Found::entry)
+                .toList())) {
+            Receipts receipts = call(wait -> group.write(some, NO_CREDENTIAL, wait), patience.multipliedBy(2));
+            confirm(receipts.answered());
+            for (int i = 0; i < some.size(); i++) {
+                RecordId id = some.get(i).id();
+                int claims = receipts.deleted(i).standings().size();
+                if (claims > 1 || (claims == 1 && hasTombstone(id))) erased.add(id);
+            }
+        }
+        return erased;
+    }
+
+    private boolean hasTombstone(RecordId id) throws StorageFailure {
+        return call(wait -> group.get(id, Patience.all(wait.limit())), patience)
+                .filter(Entry::isTombstone)
+                .isPresent();
+    }
+
+    private void put(List<Entry> entries) throws StorageFailure {
+        confirm(call(wait -> group.write(entries, NO_CREDENTIAL, wait), patience)
+                .took(entries));
+    }
+
+    /** A host that calls new mail deleted, as one does below a floor, has not stored it. */
+    private void putWhole(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
+        Receipts receipts = call(wait -> group.write(entries, credential, wait), limit);
+        if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isDeleted)) {
+            receipts = call(_ -> group.write(entries, credential, Patience.all(limit)), limit);
+        }
+        var held = receipts.holdings();
+        try {
+            confirm(receipts.took(entries)
+                    .without(host -> held.getOrDefault(host, List.of()).stream()
+                            .filter(Holding::isDeleted)
+                            .findAny()
+                            .map(_ -> Refusal.of(Refusal.Reason.NOT_ALLOWED))));
+        } catch (StorageFailure e) {
+            // A flood at a full mailbox must not leave a tombstone for each message.
+            boolean isRefused = held.size() > 1
+                    && held.values().stream().flatMap(List::stream).allMatch(Holding::isAbsent);
+            throw isRefused && e.kind() != Kind.UNAVAILABLE ? e.withNothingWritten() : e;
+        }
+    }
+
+    private void confirm(Quorum quorum) throws StorageFailure {
+        Token newer = token.knowing(group.view());
+        if (!token.covers(newer)) {
+            token = newer;
+            onNewHost.accept(newer);
+        }
+        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED))
+            throw failure(quorum.whyNot().reason());
+        unbrokenSince = quorum.lastBreak().orElse(0);
+    }
+
+    private Entry unsealed(Type type, Name name) {
+        return sealer.sign(type, name, MailFormat.versionOf(type, name.position()), new byte[0]);
+    }
+
+    private Item open(Section section, Entry entry) throws StorageFailure {
+        try {
+            return sealer.open(section, entry);
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
+        }
+    }
+
+    private static <T> T call(Call<T> call, Duration limit) throws StorageFailure {
+        try {
+            return call.make(Patience.confirmed(limit));
+        } catch (InterruptedIOException _) {
+            throw failure(Refusal.Reason.UNREACHABLE);
+        }
+    }
+
+    private static List<List<Entry>> batches(List<Entry> entries) {
+        var batches = new ArrayList<List<Entry>>();
+        int bytes = 0;
+        for (Entry entry : entries) {
+            bytes += entry.bytes().length;
+            if (batches.isEmpty() || bytes > MAX_BYTES || batches.getLast().size() == MAX_RECORDS) {
+                batches.add(new ArrayList<>());
+                bytes = entry.bytes().length;
+            }
+            batches.getLast().add(entry);
+        }
+        return batches;
+    }
+
+    private static StorageFailure failure(Refusal.Reason reason) {
+        String tell =
+                "Nothing that was confirmed is lost. Tell their operator, who can run `hollowmere mail-hosts status`.";
+        return switch (reason) {
+            case QUOTA ->
+                new StorageFailure(
+                        Kind.OVER_QUOTA,
+                        "The token's quota is used up.",
+                        "Read the mail, or ask for a token with a larger quota.");
+            case DISK_FULL, FAILING ->
+                new StorageFailure(Kind.DISK_FULL, "The mail hosts are full, or cannot write.", tell);
+            case WRONG_DATE -> StorageFailure.late();
+            case OTHER_VERSION ->
+                new StorageFailure(Kind.UNAVAILABLE, "The mail hosts run another version of Hollowmere.", tell);
+            case CATCHING_UP ->
+                new StorageFailure(
+                        Kind.UNAVAILABLE,
+                        "Fewer than two mail hosts serve: one is catching up and needs both others, or the group has not been founded.",
+                        tell);
+            case UNREACHABLE, OUSTED ->
+                new StorageFailure(
+                        Kind.UNAVAILABLE,
+                        "Fewer than two mail hosts answer.",
+                        tell + " If they have all been replaced, ask for a new token.");
+            case NOT_ALLOWED, PRICE, INVALID, NOT_HELD, FORGED ->
+                new StorageFailure(
+                        Kind.UNAVAILABLE, "The mail hosts refuse this mailbox's records, or give wrong answers.", tell);
+        };
+    }
+}

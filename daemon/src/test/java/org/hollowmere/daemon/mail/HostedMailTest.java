@@ -1,0 +1,385 @@
+package org.hollowmere.daemon.mail;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.DISK_FULL;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.LATE;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.OVER_QUOTA;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.UNAVAILABLE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.MailStore.Arrival;
+import org.hollowmere.daemon.mail.box.Storage;
+import org.hollowmere.daemon.mail.box.StoredMessage;
+import org.hollowmere.daemon.mail.box.StreamLabels;
+import org.hollowmere.daemon.mail.hosts.HostedStorage;
+import org.hollowmere.daemon.mail.hosts.MailFormat;
+import org.hollowmere.daemon.mail.hosts.MailPolicy;
+import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.store.FakeGroup;
+import org.hollowmere.store.FakeTransports;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
+@Tag("slow")
+@Timeout(240)
+class HostedMailTest extends MailStories {
+    private final Seed keys = Seed.generate(new SecureRandom());
+    private final FakeTransports network = new FakeTransports();
+    private final List<Token> newerTokens = new CopyOnWriteArrayList<>();
+    private volatile long hostQuota = 1L << 40;
+    private FakeGroup group;
+    private View firstHosts;
+    private Path folder;
+    private volatile Address caller = Mail.sender(0);
+
+    @BeforeEach
+    void found(@TempDir Path hosts) throws Exception {
+        folder = hosts;
+        group = new FakeGroup(folder, network, Seed.generate(new SecureRandom()), 3, key -> {
+            var policy = new MailPolicy(key.view().group(), hostQuota);
+            policy.onOnline(network.join());
+            return policy;
+        });
+        for (int host = 0; host < 3; host++) {
+            try (var disk =
+                    new Importer(group.disk(host), group.key(host), new MailPolicy(GroupId.of(group.root), 0))) {
+                disk.found();
+            }
+            group.start(host);
+        }
+        group.awaitServing(0, 1, 2);
+        firstHosts = group.seatings();
+        network.timeouts = new Timeouts(
+                Duration.ofMillis(200),
+                network.timeouts.straggler(),
+                network.timeouts.response(),
+                network.timeouts.outage());
+        store = new MailStore(open());
+    }
+
+    @AfterEach
+    void stopHosts() throws IOException {
+        group.close();
+    }
+
+    @Override
+    Storage open() {
+        return open(keys, Token.issue(group.root, firstHosts, "tenant", quota));
+    }
+
+    @Override
+    void freezeDuringTheNextWrite() {
+        network.tap = (from, _, _) -> {
+            if (from.equals(caller)) clock.set(2 * MINUTE);
+        };
+    }
+
+    @Override
+    void setErasingFails(boolean fails) {
+        network.tap = (from, _, request) -> {
+            if (fails && from.equals(caller) && isErasure(request)) throw new IOException("cut");
+        };
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, old", "1, empty", "2, replaced"})
+    void aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline(int host, String disk) throws Exception {
+        store(keyed(1, "read"), stored("a", 0, "read too"));
+        Path old = group.snapshot(host);
+        removeAll(0);
+        cutOff((host + 1) % 3); // So the host that loses its disk has one of only two copies.
+        assertThat(store(stored("a", 1, "read as well"), stored("a", 2, "confirmed")))
+                .containsOnly(SAFE);
+        readAndRemove("a", 1);
+
+        if (disk.equals("old")) group.restore(host, old);
+        else group.wipe(host);
+        int next = disk.equals("replaced") ? group.replace(host, false) : host;
+        group.start(next);
+        cutOff(-1);
+        group.awaitServing(next);
+        group.kill((host + 2) % 3);
+
+        reopen();
+        store(keyed(1, "sent again"));
+        assertThat(texts()).containsExactly("confirmed");
+        assertThat(store.storage().continuity().warning("box")).isEmpty();
+        assertThat(newerTokens.isEmpty()).isEqualTo(next == host);
+    }
+
+    @Test
+    void oneHostConfirmsNothingAndShowsNothing() throws Exception {
+        store(stored("a", 0, "confirmed"));
+        group.kill(0);
+        group.kill(1);
+
+        assertThat(store(stored("b", 0, "refused"))).containsExactly(UNAVAILABLE);
+        assertThatThrownBy(this::texts).hasMessageContaining("Fewer than two mail hosts");
+
+        group.start(0);
+        group.start(1);
+        group.awaitServing(0, 1, 2);
+        store.retractUnconfirmed();
+        reopen();
+        assertThat(texts()).containsExactly("confirmed");
+    }
+
+    @Test
+    void aHostThatHasMissedAnAckDoesNotBringItsMessageBack() throws Exception {
+        store(stored("a", 0, "read"), stored("b", 0, "unread"));
+        awaitSameRecords();
+        cutOff(0);
+        readAndRemove("a", 0);
+
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || to.equals(group.address(1))) throw new IOException("cut");
+        };
+        reopen();
+
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    /** Its router was killed while it wrote, and only one host has it. */
+    @Test
+    void aMessageThatHasBeenShownIsOnTwoHosts() throws Exception {
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
+        };
+        assertThat(store(keyed(1, "on one host"))).containsExactly(UNAVAILABLE);
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || to.equals(group.address(2))) throw new IOException("cut");
+        };
+        reopen();
+        store(keyed(1, "sent again"));
+        assertThat(texts()).hasSize(1);
+        store.remove(Map.of(), 0, start);
+
+        group.kill(0);
+        cutOff(-1);
+        reopen();
+
+        assertThat(texts()).hasSize(1);
+    }
+
+    @Test
+    void noHostBeginsToStoreAMessageAfterItsDeadline() throws Exception {
+        assertThat(storeAt(-2 * MINUTE, stored("a", 0, "held up on its way"))).containsExactly(LATE);
+
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void hostsHoldNeitherTheMailNorAnyAddress() throws Exception {
+        Address sender = Seed.generate(new SecureRandom()).address(new SodiumCrypto());
+        var message = new StoredMessage("a secret label", 0, sender, Bytes.ascii("meet at nine"));
+        store(new Arrival(message, Bytes.ascii("a secret key"), Mail.deadline(() -> 0)));
+        awaitSameRecords();
+
+        String owner = new String(keys.address(new SodiumCrypto()).reveal(), ISO_8859_1);
+        assertThat(Mail.everythingIn(folder))
+                .doesNotContain("secret", "meet at nine", owner, new String(sender.reveal(), ISO_8859_1));
+    }
+
+    @Test
+    void mailboxesOfOneTokenShareItsQuotaAndNothingElse() throws Exception {
+        String big = "x".repeat(QUOTA * 2 / 3);
+        store(stored("a", 0, big));
+        Seed otherKeys = Seed.generate(new SecureRandom());
+
+        try (var other = new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "tenant", QUOTA)))) {
+            assertThat(Mail.texts(other)).isEmpty();
+            assertThat(other.store(List.of(stored("a", 0, big)), start, _ -> {}))
+                    .containsExactly(OVER_QUOTA);
+        }
+        try (var other = new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "another", QUOTA)))) {
+            assertThat(other.store(List.of(stored("a", 0, big)), start, _ -> {}))
+                    .containsExactly(SAFE);
+        }
+    }
+
+    @Test
+    void aFullHostRefusesMailAndCanStillBeEmptied() throws Exception {
+        hostQuota = QUOTA / 2;
+        for (int host = 0; host < 3; host++) {
+            group.restart(host);
+            group.awaitServing(host);
+        }
+        String big = "x".repeat(QUOTA / 3);
+        assertThat(store(Mail.withKey(stored("a", 0, big), "key"))).containsExactly(SAFE);
+        awaitSameRecords();
+
+        assertThat(store(stored(StreamLabels.next(), 0, big))).containsExactly(DISK_FULL);
+        assertThat(store.hasUnconfirmed())
+                .as("a refusal leaves nothing to erase")
+                .isFalse();
+        readAndRemove("a", 0);
+        assertThat(store(stored("b", 0, big))).containsExactly(SAFE);
+    }
+
+    @Test
+    void oldTombstonesGoAndAnOlderDiskStillBringsNothingBack() throws Exception {
+        long longAgo = -Duration.ofDays(9).toMillis();
+        network.daysAhead = -9;
+        for (int seq = 0; seq < 20; seq++) storeAt(longAgo, stored("a", seq, "read"));
+        storeAt(longAgo + 2 * HOUR, stored("b", 0, "unread"));
+        awaitSameRecords();
+        Path old = group.snapshot(0);
+        network.daysAhead = 0;
+
+        readAndRemove("a", 19);
+        awaitSameRecords();
+        assertThat(group.host(1).status().records()).isLessThan(10);
+
+        group.restore(0, old);
+        group.start(0);
+        group.awaitServing(0);
+        awaitSameRecords();
+        reopen();
+        assertThat(texts()).containsExactly("unread");
+        assertThat(group.host(0).status().records()).isLessThan(10);
+    }
+
+    @Test
+    void twoRoutersWithTheSameKeysLoseNothingOfEachOthers() throws Exception {
+        MailStore.Pass pass = store.newPass();
+        store(stored("a", 0, "here"));
+        assertThat(pass.read()).hasSize(1);
+        try (var twin = new MailStore(open())) {
+            assertThat(twin.store(List.of(stored("b", 0, "there")), start - MINUTE / 2, _ -> {}))
+                    .containsExactly(SAFE);
+        }
+
+        pass.lookAgain();
+
+        assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly("b");
+        assertThat(pass.read()).isEmpty();
+    }
+
+    @Test
+    void aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead() throws Exception {
+        quota = 64 * QUOTA;
+        reopen();
+        for (int i = 0; i < 32; i++) store(stored("a", i, "x".repeat(QUOTA)));
+        reopen();
+        var requests = new CopyOnWriteArrayList<Request>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller)) requests.add(parse(request));
+        };
+
+        assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
+        assertThat(requests).hasOnlyElementsOfType(Request.Put.class).hasSizeLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void aMailboxWithOneCopyMovesWithItsKeysAndAcks(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        Mail.put(file, Mail.withKey(stored("a", 0, "read"), "key"));
+        try (MailStore old = Mail.open(file)) {
+            old.store(
+                    List.of(Mail.withKey(stored("b", 0, "read too"), "other"), stored("b", 1, "unread")),
+                    start,
+                    _ -> {});
+            Mail.read(old);
+            old.remove(Map.of("a", 0L, "b", 0L), Long.MAX_VALUE, start);
+
+            for (int tries = 0; tries < 2; tries++) ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+
+        store(Mail.withKey(stored("c", 0, "sent again"), "other"));
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aRecordThatIsChangedOrOfAnotherGroupDoesNotVerify() throws Exception {
+        var sent = new CopyOnWriteArrayList<byte[]>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller) && parse(request) instanceof Request.Put put) sent.addAll(put.records());
+        };
+        store(stored(StreamLabels.next(), 0, "x"));
+        byte[] record = sent.getFirst();
+        var format = new MailFormat(firstHosts.group());
+        assertThat(format.verify(record).isTombstone()).isFalse();
+
+        assertThatThrownBy(() -> new MailFormat(GroupId.of(keys)).verify(record))
+                .isInstanceOf(Malformed.class);
+        for (int at = 0; at < record.length; at++) {
+            byte[] changed = record.clone();
+            changed[at] ^= 1;
+            assertThatThrownBy(() -> format.verify(changed)).isInstanceOf(Malformed.class);
+        }
+    }
+
+    private Storage open(Seed mailbox, Token token) {
+        RpcTransport transport = network.join();
+        caller = transport.address();
+        return new HostedStorage(transport, () -> {}, mailbox, token, newerTokens::add);
+    }
+
+    /** With -1, nobody is. */
+    private void cutOff(int host) {
+        network.tap = (from, to, _) -> {
+            if (host >= 0 && (from.equals(group.address(host)) || to.equals(group.address(host))))
+                throw new IOException("cut");
+        };
+    }
+
+    private void awaitSameRecords() throws Exception {
+        Polling.await(
+                "the hosts to agree",
+                () -> IntStream.range(0, 3)
+                                .mapToLong(host -> group.host(host).status().bytes())
+                                .distinct()
+                                .count()
+                        == 1);
+    }
+
+    private boolean isErasure(byte[] request) throws IOException {
+        try {
+            return parse(request) instanceof Request.Put put
+                    && new MailFormat(firstHosts.group())
+                            .verify(put.records().getFirst())
+                            .isTombstone();
+        } catch (Malformed e) {
+            throw new IOException(e);
+        }
+    }
+
+    private Request parse(byte[] request) throws IOException {
+        try {
+            return Request.Envelope.parse(request, firstHosts).request();
+        } catch (Malformed e) {
+            throw new IOException(e);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package org.hollowmere.daemon.mail;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.LongSupplier;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.MailStore.Arrival;
+import org.hollowmere.daemon.mail.box.MailStore.Shown;
+import org.hollowmere.daemon.mail.box.OneCopyStorage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StoredMessage;
+import org.hollowmere.node.Deadline;
+
+/** Makes messages, and stores and reads them without a router. */
+final class Mail {
+    static final int QUOTA = 1 << 20;
+
+    private Mail() {}
+
+    static MailStore open(Path file) throws StorageFailure {
+        return new MailStore(OneCopyStorage.open(file, QUOTA, false));
+    }
+
+    /** One run of the mailbox, in which it confirms these. */
+    static void put(Path file, Arrival... arrivals) throws StorageFailure {
+        try (MailStore store = open(file)) {
+            assertThat(store.store(List.of(arrivals), 0, _ -> {})).allMatch(SAFE::equals);
+        }
+    }
+
+    /** All that a new reader is shown. */
+    static List<Shown> read(MailStore store) throws StorageFailure {
+        var all = new ArrayList<Shown>();
+        MailStore.Pass pass = store.newPass();
+        for (List<Shown> some = pass.read(); !some.isEmpty(); some = pass.read()) all.addAll(some);
+        return all;
+    }
+
+    static List<String> texts(MailStore store) throws StorageFailure {
+        return read(store).stream()
+                .map(shown -> new String(shown.message().data(), ISO_8859_1))
+                .toList();
+    }
+
+    static Arrival arrival(Object stream, long seq, String text) {
+        return new Arrival(
+                new StoredMessage(stream, seq, sender(0), text.getBytes(ISO_8859_1)), new byte[0], deadline(() -> 0));
+    }
+
+    static Arrival withKey(Arrival arrival, String key) {
+        return new Arrival(arrival.stored(), Bytes.ascii(key), arrival.deadline());
+    }
+
+    /** It passes when the clock says a minute. */
+    static Deadline deadline(LongSupplier clock) {
+        return new Deadline(Deadline.monotonicClock() + 3_600_000, 60_000, clock);
+    }
+
+    static Address sender(int number) {
+        return new Address(ByteBuffer.allocate(Address.SIZE).putInt(number).array());
+    }
+
+    static String everythingIn(Path folder) throws IOException {
+        var all = new StringBuilder();
+        try (var files = Files.walk(folder)) {
+            for (Path each : files.filter(Files::isRegularFile).toList())
+                all.append(Files.readString(each, ISO_8859_1));
+        }
+        return all.toString();
+    }
+
+    /** The kind of each receipt, and the reason of an abort, are added to {@code answers}. */
+    static Stream streamFromAPeer(BlockingQueue<Object> answers) {
+        return (Stream) Proxy.newProxyInstance(
+                Stream.class.getClassLoader(), new Class<?>[] {Stream.class}, (self, method, arguments) -> {
+                    if (method.getName().equals("abort") || method.getName().equals("ack"))
+                        answers.add(arguments[arguments.length - 1]);
+                    return switch (method.getName()) {
+                        case "peer" -> sender(0);
+                        case "hashCode" -> 1;
+                        case "equals" -> self == arguments[0];
+                        default -> null;
+                    };
+                });
+    }
+}

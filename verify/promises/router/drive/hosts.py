@@ -1,0 +1,50 @@
+"""The group of mail hosts, in plans that have one. They are relays too, and suffer whatever relays do."""
+
+import asyncio
+import re
+import subprocess
+from typing import Any
+
+from drive.state import args, run
+
+# The nemeses that can give a mailbox's router an old or empty disk.
+TAKE_DISKS = r"wipe(?!-)|rollback|half(?!-)|surge-|alone|bootstrap|isolated"
+
+
+async def operate(*words: object) -> str:
+    command = ["./hollowmere", "mail-hosts", *map(str, words), "--dir", str(args.out / "group")]
+    child = await asyncio.create_subprocess_exec(
+        "setpriv", "--pdeathsig=KILL", *command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    )
+    said = (await child.communicate())[0].decode()
+    if child.returncode:
+        raise RuntimeError(f"mail-hosts {words[0]}: {said.strip()[-200:]}")
+    return said
+
+
+async def plan_hosts() -> None:
+    """Before the routers start."""
+    if not args.hosts and not re.search(TAKE_DISKS, args.nemesis):
+        return
+    run.hosts = run.relays[-3:]
+    await operate("found", "--wait-minutes", 0, "--bootstrap", args.out / "bootstrap")
+    await operate("token", "all")
+    for number, host in enumerate(run.hosts, 1):
+        host.options += ["--mail-host", str(args.out / f"group/host-{number}.key")]
+    run.place = {"hosts": (args.out / "group/tokens/all.token").read_text()}
+
+
+async def found_hosts() -> None:
+    if run.hosts:
+        joining = ["--bootstrap", args.out / "bootstrap", *["--testnet"] * args.testnet]
+        await operate("found", "--wait-minutes", 2, *joining)
+
+
+def may_lose_its_disk(router: Any) -> bool:
+    """A group is promised to outlive the loss of one disk at a time, so the last host to lose one must serve."""
+    if router not in run.hosts:
+        return True
+    if any(host.has_lost_mail for host in run.hosts if host is not router):
+        return False
+    router.has_lost_mail = True
+    return True
