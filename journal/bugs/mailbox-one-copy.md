@@ -1,8 +1,8 @@
 # A mailbox on a lost or old disk loses confirmed mail
 
     Findings: new
-    Status: open
-    Test: MailboxesTest
+    Status: fixed
+    Test: HostedMailTest, MailHostsIT
 
 A mailbox has one copy, so on an old or empty disk it has lost the mail that it confirmed since, and may repeat what was read. It says so if it was restored from copied files, but it cannot notice a snapshot of the whole disk. A newsroom does not use mailboxes, and keeps its mail on several hosts.
 
@@ -107,3 +107,9 @@ but show nothing until it had heard from enough routers to meet every such set, 
 
 That is quorum replication, and neither argument excludes it. It is not a repair, though. It needs an agreed list of routers, which a network without a directory lacks, or else it works only with some probability.
 Strangers would hold mail without limit of time, and the reader would wait after every restart. No smaller cure was found. This was read, and nothing was run.
+
+## Settled
+
+[Mail is now kept on three hosts](../decisions/mailboxes-on-the-store.md), and promise 4 lets a mailbox refuse while two are out. `aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline` passes there, with a router that keeps nothing and a host that gets an old disk, an empty one or a new key.
+
+**All of the above still holds for `one_copy`,** which nobody gets without asking for it, and whose receipts say `held`. A mailbox of an earlier release has one copy until it is opened with `hosts`.

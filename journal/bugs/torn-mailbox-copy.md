@@ -1,7 +1,7 @@
 # A plain copy of a mailbox in use is often of no use as a backup
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: RollbackTest
 
 **How it showed.** Found with [the false confirmations](torn-copy-confirms-lost-mail.md), in the same 300 copies, each made across one to four commits.
@@ -26,3 +26,10 @@ SQLite moves rows between pages, so a row can be in no page of the copy. The sal
 So it would turn a plain refusal into a mailbox that skips mail. It would also break the rule that a mailbox's file is never overwritten.
 
 `aCopyOfARunningMailboxHasTheMailFromBeforeItBegan` shows the first fault, and is marked as expected to fail.
+
+## Settled
+
+A mailbox [with hosts](../decisions/mailboxes-on-the-store.md) needs no backup. With one copy, a torn one is still refused, but `open` with `salvage` now reads it. The two objections to that have gone or are met: a key is stored in its message, so a lost message is never confirmed by its key, and the damaged file is kept.
+`aCopyOfARunningMailboxHasTheMailFromBeforeItBegan` passes, torn at every page.
+
+**What remains.** A row that moved between pages during the copy can be in none of it. No reader of that file can bring it back, and the stream then has a gap. The mailbox says `restored`, and salvages nothing unless it is asked.
