@@ -237,13 +237,14 @@ final class ApiSession {
 
     private void bindMailbox(PendingOpen attempt, Mailbox mailbox, long credit) {
         if (attempt.isAnswered()) return;
+        if (!hasInputEnded.getAsBoolean()) mailbox.dismissReaderIfGone();
         if (mailbox.hasReader()) {
             attempt.fail(Rejection.taken());
             onUnblocked.run();
             return;
         }
-        var reader =
-                new MailboxBinding(mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp);
+        var reader = new MailboxBinding(
+                mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp, hasInputEnded);
         binding = reader;
         // If a new stream took the label of stored mail, an ack for one stream could delete the other's messages.
         readingLabels = true;

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.api;
 
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.router.Destination;
@@ -25,6 +26,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
     private final LabelledStreams labelledStreams;
     private final OutputQueue outputQueue;
     private final Runnable hangUp;
+    private final BooleanSupplier hasInputEnded;
     private final MailboxCursor cursor;
     /** Set while the router has no memory for the next message. */
     private final Timer retry;
@@ -41,7 +43,9 @@ final class MailboxBinding implements DestinationBinding, Reader {
             PendingOpen pendingOpen,
             LabelledStreams labelledStreams,
             OutputQueue outputQueue,
-            Runnable hangUp) {
+            Runnable hangUp,
+            BooleanSupplier hasInputEnded) {
+        this.hasInputEnded = hasInputEnded;
         this.mailbox = mailbox;
         this.pendingOpen = pendingOpen;
         this.labelledStreams = labelledStreams;
@@ -135,6 +139,11 @@ final class MailboxBinding implements DestinationBinding, Reader {
         }
         hangUp.run(); // This ends its streams, whose events come first.
         outputQueue.event("stopped", "error", rejection.code(), "hint", rejection.hint(null));
+    }
+
+    @Override
+    public void leaveIfGone() {
+        if (!isReadable && hasInputEnded.getAsBoolean()) pendingOpen.fail(Rejection.taken());
     }
 
     @Override

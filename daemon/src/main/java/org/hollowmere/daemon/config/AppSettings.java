@@ -39,7 +39,9 @@ public record AppSettings(
             false,
             DEFAULT_NEWSROOM_QUOTA_MIB,
             null,
-            Notifier.DEFAULT_HOUR, null, DEFAULT_MAIL_HOST_QUOTA_MIB);
+            Notifier.DEFAULT_HOUR,
+            null,
+            DEFAULT_MAIL_HOST_QUOTA_MIB);
 
     boolean needDestinations() {
         return socksPort != null || publishAddresses();

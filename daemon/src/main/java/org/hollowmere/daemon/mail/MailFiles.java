@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.Placement.Unsuitable;
@@ -32,11 +33,15 @@ final class MailFiles {
     /** The {@link #stamp} of a mailbox whose file is missing. */
     static final String NO_FILE = "";
 
+    private static final int HEAP_PER_CACHE = 32;
+
     /** @param token null for one copy */
     record Plan(String name, Seed keys, @Nullable Token token, boolean salvages) {}
 
     private final DataDirectory directory;
     private final long quotaBytes;
+    /** For all the mailboxes that have hosts. */
+    private final AtomicLong cacheRoom = new AtomicLong(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHE);
     /** The mailboxes whose file has been there since the router started. */
     private final Set<String> hadAFile = ConcurrentHashMap.newKeySet();
 
@@ -97,12 +102,10 @@ final class MailFiles {
     /** The token is saved only once its hosts have answered, so an {@code open} that fails leaves nothing. */
     Storage openHosted(Plan plan, Token token, RpcTransport transport, Runnable hangUp) throws Problem, StorageFailure {
         String name = plan.name();
-        var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, newer -> trySave(name, newer));
+        var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, cacheRoom, newer -> trySave(name, newer));
         Path file = directory.mailFile(name);
         try {
-            if (Files.notExists(directory.hostsFile(name))) hosted.probe();
             if (Files.exists(file)) move(name, token, hosted);
-            save(name, token);
             directory.markMailbox(name, false);
             return hosted;
         } catch (IOException e) {
@@ -148,6 +151,7 @@ final class MailFiles {
                                 .formatted(name, Math.ceilDiv(needed, 1 << 20)),
                         "Read some of its mail first, or ask for a token with a larger quota.");
             }
+            if (Files.notExists(directory.hostsFile(name))) hosted.probe();
             save(name, token);
             hosted.copyFrom(here);
         }
@@ -185,13 +189,13 @@ final class MailFiles {
         PrivateFiles.replace(file, text.getBytes(StandardCharsets.ISO_8859_1));
     }
 
-    /** Any one host of the old token can tell the next run of the others. */
+    /** The mail is safe without it. A mailbox that is moving saves its token itself, once it is known to fit. */
     private void trySave(String name, Token token) {
         try {
-            if (Files.exists(directory.hostsFile(name))) save(name, token);
+            if (Files.notExists(directory.mailFile(name))) save(name, token);
         } catch (Problem | IOException e) {
             LoggerFactory.getLogger("mail")
-                    .warn("Cannot note that a mailbox's host has been replaced: {}", e.getMessage());
+                    .warn("Cannot save a mailbox's token, so the next start may need it again: {}", e.getMessage());
         }
     }
 

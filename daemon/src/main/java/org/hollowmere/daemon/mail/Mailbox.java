@@ -34,6 +34,12 @@ public final class Mailbox implements Destination.Listener {
     /** A reader's requests wait for the stored labels, and each must be answered within 55 s. */
     private static final long LONGEST_RETRYING_MILLIS = 40_000;
 
+    /** After this it asks whether its hosts are there at all. */
+    private static final long SLOW_WRITE_MILLIS = 3_000;
+
+    /** A lease set is renewed several times in this long. Without that, another router may have taken its place unnoticed. */
+    private static final long ABSENCE_MILLIS = 20_000;
+
     private final Plan plan;
     private final RouterLoop loop;
     private final StorageJobs jobs;
@@ -43,10 +49,14 @@ public final class Mailbox implements Destination.Listener {
     private final AckQueue acks;
     private final Destination destination;
     private final Timer loadingTimeout;
+    private final Timer slowWrite;
     private @Nullable StorageFailure unavailable;
     private @Nullable StorageFailure lastTrouble;
     private boolean isProbing;
+    private boolean hasBeenAnswered;
     private boolean hasHadTwin;
+    private long readerLeftAt;
+    private long renewedAt;
     private long shownUpTo;
     private @Nullable MailboxCursor cursor;
 
@@ -61,6 +71,9 @@ public final class Mailbox implements Destination.Listener {
         acks = new AckQueue(
                 jobs, loop.router()::networkTime, () -> destination().isReady());
         destination = loop.destinations().open(plan.keys(), true, this);
+        slowWrite = loop.timer(this::onSlowWrite);
+        renewedAt = loop.wallClock();
+        readerLeftAt = loop.now();
         loadingTimeout = loop.after(LONGEST_LOADING_MILLIS, () -> refuseMail(stillLoading()));
     }
 
@@ -83,14 +96,21 @@ public final class Mailbox implements Destination.Listener {
     }
 
     public MailboxCursor attach(Reader reader) {
+        if (wasAbsent()) lookAgain();
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
         cursor.begin();
         return cursor;
     }
 
+    /** For a rival, before it is refused. */
+    public void dismissReaderIfGone() {
+        if (cursor != null) cursor.reader().leaveIfGone();
+    }
+
     public void detach() {
         if (cursor != null) shownUpTo = cursor.end();
         cursor = null;
+        readerLeftAt = loop.now();
         store().onReaderGone();
     }
 
@@ -119,6 +139,7 @@ public final class Mailbox implements Destination.Listener {
         Object readersLabel = cursor == null ? null : cursor.reader().labelOf(stream);
         groupCommit.onMessage(stream, readersLabel, seq, message, deadline);
         if (unavailable != null) groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
+        if (!slowWrite.isSet()) slowWrite.after(SLOW_WRITE_MILLIS);
         onReady(); // A peer has reached it, so it is ready even if no floodfill has lately confirmed that.
     }
 
@@ -130,12 +151,14 @@ public final class Mailbox implements Destination.Listener {
     @Override
     public void onDuplicate() {
         hasHadTwin = true;
+        lookAgain();
     }
 
     /** It comes with each renewal of the lease set, and so a few times a minute. */
     @Override
     public void onStillReady() {
-        if (hasHadTwin && cursor != null && plan.token() != null) cursor.lookAgain();
+        if (hasHadTwin || wasAbsent()) lookAgain();
+        renewedAt = loop.wallClock();
         hasHadTwin = hasHadTwin && destination.status().duplicated();
         onReady();
     }
@@ -184,6 +207,7 @@ public final class Mailbox implements Destination.Listener {
         loadingTimeout.cancel();
         unavailable = null;
         jobs.onLoaded(store);
+        store.storage().prefetch();
         probe();
         groupCommit.proceed();
     }
@@ -198,6 +222,14 @@ public final class Mailbox implements Destination.Listener {
                 .map(why -> "The mailbox " + plan.name() + " is refusing mail. " + why.getMessage());
     }
 
+    boolean hasBeenAnswered() {
+        return hasBeenAnswered;
+    }
+
+    boolean hasHadReaderWithin(long millis) {
+        return cursor != null || loop.now() - readerLeftAt < millis;
+    }
+
     FullMailboxWarning fullWarning() {
         return fullWarning;
     }
@@ -210,6 +242,7 @@ public final class Mailbox implements Destination.Listener {
     /** Goes offline. The action follows once its storage is no longer in use. */
     void close(Runnable then) {
         loadingTimeout.cancel();
+        slowWrite.cancel();
         groupCommit.stop();
         destination.close();
         jobs.stop(then);
@@ -223,6 +256,10 @@ public final class Mailbox implements Destination.Listener {
 
     private void findLabelsFor(MailboxCursor asker, int limit, Consumer<List<String>> found) {
         if (asker != cursor) return;
+        if (unavailable != null) { // What is known here cannot be acknowledged.
+            loop.after(StorageJobs.RETRY_MILLIS / 4, () -> findLabelsFor(asker, limit, found));
+            return;
+        }
         List<String> queued = groupCommit.queuedReadersLabels();
         jobs.run(
                 store -> store.readersLabels(limit),
@@ -235,11 +272,26 @@ public final class Mailbox implements Destination.Listener {
 
     private void onTrouble(StorageFailure failure) {
         lastTrouble = failure;
-        if (failure.kind() == Kind.UNAVAILABLE) {
-            refuseMail(failure);
-            probe();
-        }
+        if (failure.kind() == Kind.UNAVAILABLE) probe();
         onTrouble.accept(this, failure);
+    }
+
+    private boolean wasAbsent() {
+        return Math.abs(loop.wallClock() - renewedAt) > ABSENCE_MILLIS;
+    }
+
+    /** Another router may have stored or acknowledged mail. */
+    private void lookAgain() {
+        MailStore store = jobs.store();
+        if (store == null || !store.storage().isRemote()) return;
+        store.storage().forgetWhatIsKnown();
+        if (cursor != null) cursor.lookAgain();
+    }
+
+    private void onSlowWrite() {
+        if (!groupCommit.isWaiting()) return;
+        if (jobs.store() != null) probe();
+        slowWrite.after(SLOW_WRITE_MILLIS);
     }
 
     private void refuseMail(StorageFailure why) {
@@ -247,7 +299,7 @@ public final class Mailbox implements Destination.Listener {
         groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
     }
 
-    /** Finds out whether the storage answers. If not, that is trouble, which starts the next probe. */
+    /** Finds out whether the storage answers. Only this decides that, since any other work may just be slow. */
     private void probe() {
         if (isProbing || jobs.isStopped()) return;
         isProbing = true;
@@ -259,12 +311,16 @@ public final class Mailbox implements Destination.Listener {
                 _ -> {
                     isProbing = false;
                     unavailable = null;
-                    jobs.run(MailStore::warmUp, _ -> {}, _ -> {});
+                    if (!hasBeenAnswered) jobs.run(MailStore::warmUp, _ -> {}, _ -> {});
+                    hasBeenAnswered = true;
                 },
-                _ -> loop.after(StorageJobs.RETRY_MILLIS, () -> {
-                    isProbing = false;
-                    probe();
-                }));
+                failure -> {
+                    refuseMail(failure);
+                    loop.after(StorageJobs.RETRY_MILLIS, () -> {
+                        isProbing = false;
+                        probe();
+                    });
+                });
     }
 
     private void onStored(List<Verdict> verdicts) {

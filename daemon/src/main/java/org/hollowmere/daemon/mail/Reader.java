@@ -20,6 +20,9 @@ public interface Reader {
     /** The mail is damaged, or cannot be read, so the reader must leave. */
     void onStopped(StorageFailure why);
 
+    /** While its {@code open} waits, nothing reads its socket, so it may have hung up unnoticed. */
+    default void leaveIfGone() {}
+
     /** The reader's own label, if the stream is one that it opened. */
     @Nullable
     Object labelOf(Stream stream);

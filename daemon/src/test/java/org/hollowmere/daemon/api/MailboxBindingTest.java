@@ -98,7 +98,8 @@ class MailboxBindingTest {
         var reply = new ApiReply(1, outputQueue, () -> null);
         var open = new PendingOpen(reply, loop, () -> Rejection.notReady(mailbox.destination()), () -> {});
         var streams = new LabelledStreams(loop, outputQueue, new Budget(MIB));
-        var binding = new MailboxBinding(mailbox, Long.MAX_VALUE, loop, open, streams, outputQueue, () -> {});
+        var binding =
+                new MailboxBinding(mailbox, Long.MAX_VALUE, loop, open, streams, outputQueue, () -> {}, () -> false);
         binding.onReadable();
         return binding;
     }

@@ -7,15 +7,17 @@ import static org.hollowmere.daemon.mail.box.MailStore.Verdict.DISK_FULL;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.OVER_QUOTA;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
-import static org.hollowmere.daemon.mail.box.MailStore.Verdict.UNAVAILABLE;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -56,6 +58,9 @@ class HostedMailTest extends MailStories {
     private final Seed keys = Seed.generate(new SecureRandom());
     private final FakeTransports network = new FakeTransports();
     private final List<Token> newerTokens = new CopyOnWriteArrayList<>();
+    /** Less than some stories store. */
+    private final AtomicLong cacheRoom = new AtomicLong(QUOTA / 2);
+
     private volatile long hostQuota = 1L << 40;
     private FakeGroup group;
     private View firstHosts;
@@ -134,7 +139,7 @@ class HostedMailTest extends MailStories {
         store(keyed(1, "sent again"));
         assertThat(texts()).containsExactly("confirmed");
         assertThat(store.storage().continuity().warning("box")).isEmpty();
-        assertThat(newerTokens.isEmpty()).isEqualTo(next == host);
+        assertThat(newerTokens.getLast().view().hosts()).contains(group.address(next));
     }
 
     @Test
@@ -143,7 +148,8 @@ class HostedMailTest extends MailStories {
         group.kill(0);
         group.kill(1);
 
-        assertThat(store(stored("b", 0, "refused"))).containsExactly(UNAVAILABLE);
+        assertThat(store(hurried(stored("b", 0, "refused")))).containsExactly(LATE);
+        assertThatThrownBy(store.storage()::probe).hasMessageContaining("Fewer than two mail hosts");
         assertThatThrownBy(this::texts).hasMessageContaining("Fewer than two mail hosts");
 
         group.start(0);
@@ -152,6 +158,39 @@ class HostedMailTest extends MailStories {
         store.retractUnconfirmed();
         reopen();
         assertThat(texts()).containsExactly("confirmed");
+    }
+
+    @Test
+    void aReaderThatComesBackFetchesNothingAndTheMemoryIsGivenBack() throws Exception {
+        store(stored("a", 0, "of an earlier run"));
+        reopen();
+        assertThat(texts()).hasSize(1);
+        store(stored("a", 1, "read"), stored("b", 0, "unread"));
+        readAndRemove("a", 1);
+        network.tap = (from, _, _) -> {
+            if (from.equals(caller)) throw new IOException("cut");
+        };
+
+        assertThat(texts()).containsExactly("unread");
+        store.close();
+        assertThat(cacheRoom).hasValue(QUOTA / 2);
+    }
+
+    @Test
+    void mailThatOutgrowsTheMemoryIsAllShownInOrder() throws Exception {
+        quota = 8 * QUOTA;
+        reopen();
+        var random = new Random(1);
+        var unread = new ArrayList<String>();
+        for (int seq = 0; seq < 60; seq++) {
+            unread.add(seq + "x".repeat(random.nextInt(100_000)));
+            store(stored("a", seq, unread.getLast()));
+            if (random.nextInt(4) > 0) continue;
+            assertThat(texts().equals(unread)).as("at " + seq).isTrue();
+            unread.subList(0, random.nextInt(Math.min(4, unread.size()))).clear();
+            store.remove(
+                    Map.of("a", Math.max(0L, seq - unread.size())), seq < unread.size() ? 0 : Long.MAX_VALUE, start);
+        }
     }
 
     @Test
@@ -175,7 +214,7 @@ class HostedMailTest extends MailStories {
         network.tap = (from, to, _) -> {
             if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
         };
-        assertThat(store(keyed(1, "on one host"))).containsExactly(UNAVAILABLE);
+        assertThat(store(hurried(keyed(1, "on one host")))).containsExactly(LATE);
         network.tap = (from, to, _) -> {
             if (!from.equals(caller) || to.equals(group.address(2))) throw new IOException("cut");
         };
@@ -280,6 +319,7 @@ class HostedMailTest extends MailStories {
                     .containsExactly(SAFE);
         }
 
+        store.storage().forgetWhatIsKnown();
         pass.lookAgain();
 
         assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly("b");
@@ -340,10 +380,15 @@ class HostedMailTest extends MailStories {
         }
     }
 
+    private Arrival hurried(Arrival arrival) {
+        clock.set(MINUTE - 5_000);
+        return late(arrival);
+    }
+
     private Storage open(Seed mailbox, Token token) {
         RpcTransport transport = network.join();
         caller = transport.address();
-        return new HostedStorage(transport, () -> {}, mailbox, token, newerTokens::add);
+        return new HostedStorage(transport, () -> {}, mailbox, token, cacheRoom, newerTokens::add);
     }
 
     /** With -1, nobody is. */

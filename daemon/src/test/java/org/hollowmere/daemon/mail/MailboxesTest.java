@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.hollowmere.client.Client;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.stream.Message;
@@ -271,6 +272,24 @@ class MailboxesTest {
         assertThat(daemon.directory().hostsFile("old")).doesNotExist();
     }
 
+    /** No host answers, so the first waits for its reply. */
+    @Test
+    void aReaderThatLeftWhileItWaitedForItsHostsDoesNotKeepOutItsSuccessor() throws Exception {
+        Seed root = Seed.generate(new SecureRandom());
+        Token token =
+                Token.issue(root, SeatKey.found("mail", root, 3).getFirst().view(), "tenant", QUOTA);
+        String open = "{'id':0,'op':'open','name':'box','mailbox':true,'hosts':'" + token.revealText() + "'}";
+        try (var first = new Wire(daemon.directory().root());
+                var observer = Client.connect(daemon.directory().root())) {
+            first.say(open);
+            Run.await("the mailbox", () -> observer.status().texts("mailboxes").contains("box"));
+        }
+
+        try (var successor = new Wire(daemon.directory().root())) {
+            assertThat(answerTo(successor.say(open))).containsEntry("error", "mailbox_unavailable");
+        }
+    }
+
     /** A large file, or a slow disk. */
     @Test
     void aMailboxThatIsSlowToLoadTellsItsSendersSo() throws Exception {
@@ -462,7 +481,18 @@ class MailboxesTest {
         directory.destinationKeys("box");
         Mail.open(directory.mailFile("box")).close();
         var apps = new AppSettings(
-                null, null, List.of(), null, List.of(Service.parse("box", "127.0.0.1:9")), null, false, 1, null, 0, null, 1);
+                null,
+                null,
+                List.of(),
+                null,
+                List.of(Service.parse("box", "127.0.0.1:9")),
+                null,
+                false,
+                1,
+                null,
+                0,
+                null,
+                1);
 
         assertThatThrownBy(() -> LoneRouter.start(data, apps).close()).hasMessageContaining("a mailbox");
     }

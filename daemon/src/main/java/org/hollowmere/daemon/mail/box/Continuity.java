@@ -22,7 +22,7 @@ public record Continuity(long since, boolean restored, long restoredBy, boolean 
         this(since, restored, restoredBy, false);
     }
 
-    /** @param since 0 if they cannot ever have lost anything */
+    /** By the hosts' word, which is 0 if they cannot ever have lost anything. */
     public static Continuity ofHosts(long since) {
         return new Continuity(since, since > 0, since, true);
     }

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.mail.box;
 
-import java.util.Arrays;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -28,7 +27,10 @@ public record Position(long began, long writer, long count) implements Comparabl
 
     @Override
     public int compareTo(Position other) {
-        return Arrays.compareUnsigned(toBytes(), other.toBytes());
+        if (began != other.began) return Long.compare(began, other.began);
+        return writer != other.writer
+                ? Long.compareUnsigned(writer, other.writer)
+                : Long.compareUnsigned(count, other.count);
     }
 
     Position withCount(long other) {

@@ -57,6 +57,12 @@ public interface Storage extends AutoCloseable {
     /** Returns once it is known to answer. */
     default void probe() throws StorageFailure {}
 
+    /** Starts to fetch what a reader will need first. */
+    default void prefetch() {}
+
+    /** Another router may have changed the records. Any thread may call it, and it does not wait. */
+    default void forgetWhatIsKnown() {}
+
     /** Writes new mail, if there is room, and not after the deadline. */
     void append(List<Item> items, Deadline deadline, long networkTime) throws StorageFailure;
 

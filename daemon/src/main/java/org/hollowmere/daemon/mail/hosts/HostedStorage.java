@@ -3,10 +3,14 @@ package org.hollowmere.daemon.mail.hosts;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -27,6 +31,9 @@ import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
@@ -38,6 +45,7 @@ public final class HostedStorage implements Storage {
     /** With the time that a router takes to start, a closed group is known within the 45 s of promise 4. */
     private static final int RETRIES_OF_PATIENCE = 25;
 
+    private static final int SHORT_BYTES = 32 << 10;
     private static final byte[] NO_CREDENTIAL = {};
     private static final List<Section> SECTIONS = List.of(Section.KEYS, Section.NOTES, Section.PARCELS);
 
@@ -46,20 +54,42 @@ public final class HostedStorage implements Storage {
         T make(Patience patience) throws InterruptedIOException;
     }
 
-    private final GroupClient group;
+    /** Hosts answer a stream's requests in order, so short writes, long ones and reads each have their own. */
+    private final GroupClient shortWrites;
+
+    private final GroupClient longWrites;
+    private final GroupClient reads;
+    private final Map<Section, SectionCache> caches = new EnumMap<>(Section.class);
     private final Runnable hangUp;
     private final MailFormat.Sealer sealer;
-    private final Consumer<Token> onNewHost;
+    private final Consumer<Token> onAnswered;
     private final Duration patience;
     private volatile Token token;
     private volatile long unbrokenSince;
+    private volatile boolean isClosed;
+    private boolean hasAnswered;
 
-    /** @param onNewHost is told when a host has been replaced */
-    public HostedStorage(RpcTransport network, Runnable hangUp, Seed keys, Token token, Consumer<Token> onNewHost) {
-        group = new GroupClient(network, new MailFormat(token.group()), token.view(), List.of());
+    /**
+     * It calls nobody yet.
+     *
+     * @param cacheRoom the bytes of memory that it may take, which it shares with others
+     * @param onAnswered is told before anything is first confirmed, and again whenever a host has been replaced
+     */
+    public HostedStorage(
+            RpcTransport network,
+            Runnable hangUp,
+            Seed keys,
+            Token token,
+            AtomicLong cacheRoom,
+            Consumer<Token> onAnswered) {
+        var format = new MailFormat(token.group());
+        shortWrites = new GroupClient(network, format, token.view(), List.of());
+        longWrites = new GroupClient(network, format, token.view(), List.of());
+        reads = new GroupClient(network, format, token.view(), List.of());
+        for (Section section : SECTIONS) caches.put(section, new SectionCache(cacheRoom));
         this.hangUp = hangUp;
         this.token = token;
-        this.onNewHost = onNewHost;
+        this.onAnswered = onAnswered;
         sealer = new MailFormat.Sealer(keys, token);
         patience = network.timeouts().retry().multipliedBy(RETRIES_OF_PATIENCE);
     }
@@ -79,9 +109,10 @@ public final class HostedStorage implements Storage {
         for (Section section : SECTIONS) {
             other.forEachPage(section, items -> {
                 for (List<Entry> some : batches(items.stream().map(sealer::seal).toList()))
-                    putWhole(some, NO_CREDENTIAL, patience);
+                    putWhole(some, NO_CREDENTIAL, patience.multipliedBy(4));
             });
         }
+        forgetWhatIsKnown();
     }
 
     @Override
@@ -106,36 +137,83 @@ public final class HostedStorage implements Storage {
 
     @Override
     public void probe() throws StorageFailure {
-        confirm(call(group::greet, patience));
+        confirm(call(shortWrites::greet, patience));
     }
 
     @Override
+    public void prefetch() {
+        for (Section section : SECTIONS) {
+            Platform.current().start(() -> {
+                try {
+                    var _ = list(section, Position.START);
+                } catch (StorageFailure _) {
+                    // Whoever needs it asks again.
+                }
+            });
+        }
+    }
+
+    @Override
+    public void forgetWhatIsKnown() {
+        caches.values().forEach(SectionCache::clear);
+    }
+
+    /** It takes all its time, since the line may only be slow. A {@link #probe} tells whether the hosts are there. */
+    @Override
     public void append(List<Item> items, Deadline deadline, long networkTime) throws StorageFailure {
         long left = Math.min(deadline.millisLeft(), 60_000);
-        // A long message may take all its time on a slow line.
-        boolean isLong = items.stream().mapToInt(item -> item.body().length).sum() > MAX_BYTES / 8;
-        Duration limit = isLong || left < patience.toMillis() ? Duration.ofMillis(left) : patience;
-        putWhole(items.stream().map(sealer::seal).toList(), Bytes.of(networkTime + left), limit);
+        long startedAt = Platform.current().nanoTime();
+        try {
+            putWhole(items.stream().map(sealer::seal).toList(), Bytes.of(networkTime + left), Duration.ofMillis(left));
+        } catch (StorageFailure e) {
+            throw e.kind() == Kind.UNAVAILABLE && Futures.hasPassed(Duration.ofMillis(left), startedAt)
+                    ? StorageFailure.late()
+                    : e;
+        }
+        remember(items);
     }
 
     @Override
     public void write(List<Item> items) throws StorageFailure {
         put(items.stream().map(sealer::seal).toList());
+        remember(items);
     }
 
     @Override
     public void erase(List<Name> names) throws StorageFailure {
         put(names.stream().map(name -> unsealed(Type.TOMBSTONE, name)).toList());
+        for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
     @Override
     public Page list(Section section, Position after) throws StorageFailure {
+        try {
+            return cache(section).list(after, from -> fetch(section, from));
+        } finally {
+            if (isClosed) forgetWhatIsKnown();
+        }
+    }
+
+    private void remember(List<Item> items) {
+        for (Item item : items) cache(item.name().section()).onWritten(item);
+        if (isClosed) forgetWhatIsKnown();
+    }
+
+    private SectionCache cache(Section section) {
+        return Objects.requireNonNull(caches.get(section));
+    }
+
+    private GroupClient writerOf(List<Entry> entries) {
+        return entries.stream().mapToInt(entry -> entry.bytes().length).sum() > SHORT_BYTES ? longWrites : shortWrites;
+    }
+
+    private Page fetch(Section section, Position after) throws StorageFailure {
         Optional<RecordId> from = Optional.of(sealer.id(new Name(section, after)));
         var items = new ArrayList<Item>();
         while (items.isEmpty() && from.isPresent()) {
             Optional<RecordId> start = from;
             Slice slice =
-                    call(wait -> group.scan(sealer.box(section), start, NO_CREDENTIAL, wait), patience.multipliedBy(2));
+                    call(wait -> reads.scan(sealer.box(section), start, NO_CREDENTIAL, wait), patience.multipliedBy(2));
             confirm(slice.quorum());
             Set<RecordId> erased = repair(slice);
             for (Found found : slice.found()) {
@@ -161,12 +239,14 @@ public final class HostedStorage implements Storage {
 
     @Override
     public void close() {
-        group.close();
+        isClosed = true;
+        forgetWhatIsKnown();
+        List.of(shortWrites, longWrites, reads).forEach(GroupClient::close);
         hangUp.run();
     }
 
     private long floorBelow(Section section, long networkTime) throws StorageFailure {
-        List<Item> oldest = list(section, Position.START).items();
+        List<Item> oldest = fetch(section, Position.START).items();
         long seconds = Math.max(0, networkTime / 1000);
         return oldest.isEmpty()
                 ? seconds
@@ -187,7 +267,7 @@ public final class HostedStorage implements Storage {
                 .filter(it -> it.holders() < listings)
                 .map(Found::entry)
                 .toList())) {
-            Receipts receipts = call(wait -> group.write(some, NO_CREDENTIAL, wait), patience.multipliedBy(2));
+            Receipts receipts = call(wait -> reads.write(some, NO_CREDENTIAL, wait), patience.multipliedBy(2));
             confirm(receipts.answered());
             for (int i = 0; i < some.size(); i++) {
                 RecordId id = some.get(i).id();
@@ -199,21 +279,21 @@ public final class HostedStorage implements Storage {
     }
 
     private boolean hasTombstone(RecordId id) throws StorageFailure {
-        return call(wait -> group.get(id, Patience.all(wait.limit())), patience)
+        return call(wait -> reads.get(id, Patience.all(wait.limit())), patience)
                 .filter(Entry::isTombstone)
                 .isPresent();
     }
 
     private void put(List<Entry> entries) throws StorageFailure {
-        confirm(call(wait -> group.write(entries, NO_CREDENTIAL, wait), patience)
+        confirm(call(wait -> writerOf(entries).write(entries, NO_CREDENTIAL, wait), patience)
                 .took(entries));
     }
 
     /** A host that calls new mail deleted, as one does below a floor, has not stored it. */
     private void putWhole(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
-        Receipts receipts = call(wait -> group.write(entries, credential, wait), limit);
+        Receipts receipts = call(wait -> writerOf(entries).write(entries, credential, wait), limit);
         if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isDeleted)) {
-            receipts = call(_ -> group.write(entries, credential, Patience.all(limit)), limit);
+            receipts = call(_ -> writerOf(entries).write(entries, credential, Patience.all(limit)), limit);
         }
         var held = receipts.holdings();
         try {
@@ -230,15 +310,18 @@ public final class HostedStorage implements Storage {
         }
     }
 
-    private void confirm(Quorum quorum) throws StorageFailure {
-        Token newer = token.knowing(group.view());
-        if (!token.covers(newer)) {
-            token = newer;
-            onNewHost.accept(newer);
-        }
+    private synchronized void confirm(Quorum quorum) throws StorageFailure {
+        List<GroupClient> clients = List.of(shortWrites, longWrites, reads);
+        View view = clients.stream().map(GroupClient::view).reduce(token.view(), View::merge);
+        clients.forEach(client -> client.learn(view));
         if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED))
             throw failure(quorum.whyNot().reason());
         unbrokenSince = quorum.lastBreak().orElse(0);
+        Token newer = token.knowing(view);
+        if (hasAnswered && token.covers(newer)) return;
+        token = newer;
+        hasAnswered = true;
+        if (!isClosed) onAnswered.accept(newer);
     }
 
     private Entry unsealed(Type type, Name name) {
@@ -255,7 +338,7 @@ public final class HostedStorage implements Storage {
 
     private static <T> T call(Call<T> call, Duration limit) throws StorageFailure {
         try {
-            return call.make(Patience.confirmed(limit));
+            return call.make(new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, limit));
         } catch (InterruptedIOException _) {
             throw failure(Refusal.Reason.UNREACHABLE);
         }
