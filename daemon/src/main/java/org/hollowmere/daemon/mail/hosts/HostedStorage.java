@@ -22,7 +22,7 @@ import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
-import org.hollowmere.daemon.mail.hosts.MailFormat.Type;
+import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
@@ -181,7 +181,7 @@ public final class HostedStorage implements Storage {
 
     @Override
     public void erase(List<Name> names) throws StorageFailure {
-        put(names.stream().map(name -> unsealed(Type.TOMBSTONE, name)).toList());
+        put(names.stream().map(name -> unsealed(RecordType.TOMBSTONE, name)).toList());
         for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
@@ -229,7 +229,7 @@ public final class HostedStorage implements Storage {
     public void compact(long networkTime) throws StorageFailure {
         long ofParcels = floorBelow(Section.PARCELS, networkTime);
         long ofKeys = floorBelow(Section.KEYS, networkTime);
-        for (Type type : List.of(Type.FLOOR, Type.FLOOR_OF_TOMBSTONES)) {
+        for (RecordType type : List.of(RecordType.FLOOR, RecordType.FLOOR_OF_TOMBSTONES)) {
             put(SECTIONS.stream()
                     .map(section -> unsealed(
                             type, new Name(section, new Position(section == Section.KEYS ? ofKeys : ofParcels, 0, 0))))
@@ -324,7 +324,7 @@ public final class HostedStorage implements Storage {
         if (!isClosed) onAnswered.accept(newer);
     }
 
-    private Entry unsealed(Type type, Name name) {
+    private Entry unsealed(RecordType type, Name name) {
         return sealer.sign(type, name, MailFormat.versionOf(type, name.position()), new byte[0]);
     }
 

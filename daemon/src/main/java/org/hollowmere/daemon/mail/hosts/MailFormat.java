@@ -29,7 +29,7 @@ import org.hollowmere.store.wire.Suite;
  */
 public final class MailFormat implements Format {
     /** The {@link Entry#kind}s. */
-    enum Type {
+    enum RecordType {
         SEALED,
         TOMBSTONE,
         /** Erases the sealed records of its section up to its position. */
@@ -69,7 +69,7 @@ public final class MailFormat implements Format {
         }
 
         Tag box(Section section) {
-            return boxOf(owner, section, Type.SEALED);
+            return boxOf(owner, section, RecordType.SEALED);
         }
 
         RecordId id(Name name) {
@@ -78,13 +78,13 @@ public final class MailFormat implements Format {
 
         Entry seal(Item item) {
             return sign(
-                    Type.SEALED,
+                    RecordType.SEALED,
                     item.name(),
                     item.version(),
                     Suite.seal(key(item.name(), item.version()), 0, item.body()));
         }
 
-        Entry sign(Type type, Name name, long version, byte[] sealed) {
+        Entry sign(RecordType type, Name name, long version, byte[] sealed) {
             byte[] signed = new WireWriter(HEADER_BYTES + sealed.length)
                     .u8(VERSION)
                     .bytes(chain)
@@ -147,10 +147,10 @@ public final class MailFormat implements Format {
         byte[] signature = in.bytes(Crypto.SIGNATURE);
         Encoding.version(in, VERSION, VERSION);
         byte[] chain = in.bytes(CHAIN_BYTES);
-        Type type = in.oneOf(Type.values());
+        RecordType type = in.oneOf(RecordType.values());
         var name = new Name(in.oneOf(Section.values()), Position.read(in));
         long version = in.i64();
-        boolean isSound = type == Type.SEALED
+        boolean isSound = type == RecordType.SEALED
                 ? version >= 0 && version < Entry.TOMBSTONE
                 : in.remaining() == 0 && version == versionOf(type, name.position());
         if (!isSound) throw new Malformed("a record's version is wrong");
@@ -164,8 +164,8 @@ public final class MailFormat implements Format {
     }
 
     /** Of anything but a sealed record. */
-    static long versionOf(Type type, Position position) {
-        return type == Type.TOMBSTONE ? Entry.TOMBSTONE : position.began();
+    static long versionOf(RecordType type, Position position) {
+        return type == RecordType.TOMBSTONE ? Entry.TOMBSTONE : position.began();
     }
 
     private void verifyChain(byte[] chain) throws Malformed {
@@ -178,12 +178,13 @@ public final class MailFormat implements Format {
         knownChains.add(ByteBuffer.wrap(chain));
     }
 
-    private static Entry entry(byte[] chain, Type type, Name name, long version, byte[] bytes) {
+    private static Entry entry(byte[] chain, RecordType type, Name name, long version, byte[] bytes) {
         byte[] owner = ownerOf(chain);
         Tag box = boxOf(owner, name.section(), type);
-        Tag ofIds = boxOf(owner, name.section(), Type.SEALED);
-        Tag account = account(Grant.of(chain, 0).tenant(), type == Type.SEALED && name.section() == Section.PARCELS);
-        boolean isFloor = type == Type.FLOOR || type == Type.FLOOR_OF_TOMBSTONES;
+        Tag ofIds = boxOf(owner, name.section(), RecordType.SEALED);
+        Tag account =
+                account(Grant.of(chain, 0).tenant(), type == RecordType.SEALED && name.section() == Section.PARCELS);
+        boolean isFloor = type == RecordType.FLOOR || type == RecordType.FLOOR_OF_TOMBSTONES;
         RecordId id = isFloor ? new RecordId(Suite.hash("mail floor", box.reveal())) : idOf(ofIds, name.position());
         var entry = new Entry(
                 id,
@@ -200,8 +201,8 @@ public final class MailFormat implements Format {
     }
 
     /** Tombstones have a box of their own, so that a reader need not page through them. */
-    private static Tag boxOf(byte[] owner, Section section, Type type) {
-        boolean ofTombstones = type == Type.TOMBSTONE || type == Type.FLOOR_OF_TOMBSTONES;
+    private static Tag boxOf(byte[] owner, Section section, RecordType type) {
+        boolean ofTombstones = type == RecordType.TOMBSTONE || type == RecordType.FLOOR_OF_TOMBSTONES;
         return new Tag(Suite.hash(
                 "mail section",
                 owner,

@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.daemon.mail.hosts.MailFormat.Type;
+import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.GroupId;
@@ -91,7 +91,7 @@ public final class MailPolicy implements Policy {
         boolean isMail = entry.account().equals(MailFormat.account(grant.tenant(), true));
         long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepBytes(grant);
         // These take the place of a record, and so make room.
-        boolean replaces = entry.kind() != Type.SEALED.ordinal()
+        boolean replaces = entry.kind() != RecordType.SEALED.ordinal()
                 && !holdings.holding(entry.id()).isAbsent();
         return replaces || holdings.bytesOf(entry.account()) + entry.size() <= limit
                 ? Optional.empty()
