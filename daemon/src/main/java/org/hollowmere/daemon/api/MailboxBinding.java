@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.api;
 
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.router.Destination;
@@ -11,9 +12,9 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.mail.MailboxCursor;
 import org.hollowmere.daemon.mail.Reader;
-import org.hollowmere.daemon.mail.StoredMessage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.node.Reactor;
-import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that reads a mailbox, and may send from it. The mailbox outlives it. */
@@ -25,11 +26,15 @@ final class MailboxBinding implements DestinationBinding, Reader {
     private final LabelledStreams labelledStreams;
     private final OutputQueue outputQueue;
     private final Runnable hangUp;
+    private final BooleanSupplier hasInputEnded;
     private final MailboxCursor cursor;
     /** Set while the router has no memory for the next message. */
     private final Timer retry;
     /** How many more bytes the reader will take. The last read may overdraw it. */
     private long credit;
+
+    private boolean isReachable;
+    private boolean isReadable;
 
     MailboxBinding(
             Mailbox mailbox,
@@ -38,7 +43,9 @@ final class MailboxBinding implements DestinationBinding, Reader {
             PendingOpen pendingOpen,
             LabelledStreams labelledStreams,
             OutputQueue outputQueue,
-            Runnable hangUp) {
+            Runnable hangUp,
+            BooleanSupplier hasInputEnded) {
+        this.hasInputEnded = hasInputEnded;
         this.mailbox = mailbox;
         this.pendingOpen = pendingOpen;
         this.labelledStreams = labelledStreams;
@@ -68,7 +75,13 @@ final class MailboxBinding implements DestinationBinding, Reader {
         });
         if (!taken)
             throw Rejection.of(
-                    Reason.NO_CAPACITY, "Too many acknowledgements are waiting to be written to disk. Send it again.");
+                    Reason.NO_CAPACITY, "Too many acknowledgements are waiting to be stored. Send it again.");
+    }
+
+    /** The mailbox's storage has answered. */
+    void onReadable() {
+        isReadable = true;
+        if (isReachable) onReady();
     }
 
     void grant(long bytes) {
@@ -93,7 +106,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
     }
 
     @Override
-    public boolean onStoredMessage(StoredMessage stored, boolean again) {
+    public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
         Map<String, Object> line = Json.object(
                 "event",
                 "message",
@@ -106,20 +119,31 @@ final class MailboxBinding implements DestinationBinding, Reader {
                 "data",
                 stored.data());
         if (again) line.put("again", true);
-        boolean taken = outputQueue.addStoredMessage(line, stored.data());
-        if (taken) credit -= stored.data().length + Client.BYTES_PER_MESSAGE;
+        int cost = stored.data().length + Client.BYTES_PER_MESSAGE;
+        boolean taken = outputQueue.addStoredMessage(line, stored.data(), () -> {
+            putBack.run();
+            retry.after(RETRY_MILLIS);
+            grant(cost);
+        });
+        if (taken) credit -= cost;
         else retry.after(RETRY_MILLIS);
         return taken;
     }
 
     @Override
-    public void onStopped(Problem problem) {
+    public void onStopped(StorageFailure why) {
+        Rejection rejection = Rejection.of(why);
         if (!pendingOpen.isAnswered()) {
-            pendingOpen.fail(Rejection.of(problem));
+            pendingOpen.fail(rejection);
             return;
         }
         hangUp.run(); // This ends its streams, whose events come first.
-        outputQueue.event("stopped", "error", "storage", "hint", problem.what() + " " + problem.hint());
+        outputQueue.event("stopped", "error", rejection.code(), "hint", rejection.hint(null));
+    }
+
+    @Override
+    public void leaveIfGone() {
+        if (!isReadable && hasInputEnded.getAsBoolean()) pendingOpen.fail(Rejection.taken());
     }
 
     @Override
@@ -130,7 +154,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public void onReady() {
-        if (pendingOpen.isAnswered()) return;
+        isReachable = true;
+        if (!isReadable || pendingOpen.isAnswered()) return;
         pendingOpen.succeedWith(
                 "address", mailbox.destination().address().revealText(), "unbroken_since", mailbox.unbrokenSince());
         mailbox.restoredWarning().ifPresent(warning -> outputQueue.event("restored", "hint", warning));
