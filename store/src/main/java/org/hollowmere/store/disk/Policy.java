@@ -49,11 +49,6 @@ public interface Policy extends Format {
      */
     default void verifyCopy(Entry entry) throws Malformed {}
 
-    /** For a record that verifies under its id although the disk has changed its bytes: the same, with the unsigned part made anew. */
-    default Optional<Entry> mend(Entry damaged) {
-        return Optional.empty();
-    }
-
     /** Whether a record stays although its day has come by both clocks. It is asked again every hour. */
     default boolean keeps(Entry entry, Holdings holdings, Today today) throws IOException {
         return false;

@@ -76,7 +76,7 @@ final class Salvage {
         }
         if (!isIntact) {
             Optional<Entry> mended =
-                    Arrays.equals(row.bytes(ID), entry.id().reveal()) ? policy.mend(entry) : Optional.empty();
+                    Arrays.equals(row.bytes(ID), entry.id().reveal()) ? format.mend(entry) : Optional.empty();
             if (mended.isEmpty()) return;
             entry = mended.get();
         }

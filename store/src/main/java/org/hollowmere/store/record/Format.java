@@ -1,5 +1,6 @@
 package org.hollowmere.store.record;
 
+import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
 
 /** What makes records self-verifying. Hosts and clients of one group use the same. */
@@ -10,4 +11,9 @@ public interface Format {
      * catches up only by taking all that the others have. Any thread may call it.
      */
     Entry verify(byte[] bytes) throws Malformed;
+
+    /** For a record that verifies under its id although the disk has changed its bytes: the same, with the unsigned part made anew. */
+    default Optional<Entry> mend(Entry damaged) {
+        return Optional.empty();
+    }
 }

@@ -1,17 +1,12 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.store.protocol.Request;
-import org.hollowmere.store.protocol.Response;
-import org.hollowmere.store.group.View;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
@@ -21,6 +16,10 @@ import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.wire.Encoding;
 
 /**
