@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -29,9 +30,9 @@ import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.serve.Sites;
-import org.hollowmere.newsroom.host.HostStatus;
 import org.hollowmere.newsroom.host.HostedNewsroom;
 import org.hollowmere.newsroom.host.NewsroomHost;
+import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.newsroom.host.Notifier;
 import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.Budget;
@@ -82,10 +83,23 @@ public final class Daemon implements AutoCloseable {
         mailboxes.restore();
         Sites sites = Apps.start(settings.apps(), role.maxAddresses(), loop, directory, memory, crypto);
         Optional<NewsroomHost> host = openNewsroomHost(settings.apps());
+        Optional<MailHost> mailHost = openMailHost(settings.apps());
         Supplier<List<String>> hostWarnings =
-                () -> host.map(NewsroomHost::warnings).orElse(List.of());
+                () -> Stream.of(host.map(NewsroomHost::warnings), mailHost.map(MailHost::warnings))
+                        .flatMap(warnings -> warnings.orElse(List.of()).stream())
+                        .toList();
         parts.push(ApiServer.open(
-                new Services(loop, directory, disk, arrivals, mailboxes, sites, hostWarnings, role, settings.testnet()),
+                new Services(
+                        loop,
+                        directory,
+                        disk,
+                        arrivals,
+                        mailboxes,
+                        sites,
+                        hostWarnings,
+                        () -> mailHost.map(MailHost::state),
+                        role,
+                        settings.testnet()),
                 memory));
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
@@ -184,7 +198,14 @@ public final class Daemon implements AutoCloseable {
         return Optional.of(host);
     }
 
-    private void openConsole(int port, Settings settings, Supplier<Optional<HostStatus>> host) throws Problem {
+    private Optional<MailHost> openMailHost(AppSettings apps) throws Problem {
+        if (apps.mailHost() == null) return Optional.empty();
+        var host = new MailHost(apps.mailHost(), (long) apps.mailHostQuotaMib() << 20, directory, loop);
+        parts.push(host);
+        return Optional.of(host);
+    }
+
+    private void openConsole(int port, Settings settings, Supplier<Optional<NewsroomStatus>> host) throws Problem {
         try {
             parts.push(
                     new Console(port, settings, loop, () -> mailboxes.problems().size(), host));

@@ -62,7 +62,8 @@ class ModulesTest {
                 .that()
                 .resideOutsideOfPackages(
                         "org.hollowmere.node.sqlite",
-                        "org.hollowmere.daemon.mail",
+                        "org.hollowmere.daemon.mail..",
+                        "org.hollowmere.store..",
                         "org.hollowmere.newsroom..",
                         "org.hollowmere.lab.newsroom..")
                 .should()

@@ -25,7 +25,6 @@ import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.Search;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.RandomDelay;
@@ -37,6 +36,8 @@ import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.bridge.BridgeCard;
 import org.hollowmere.node.bridge.BridgeServer;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -120,8 +121,8 @@ class PagesTest {
                 Polling.await(
                         "a sign of waiting", () -> ask(site, "GET", "state").contains("0 bytes of 1.0 kB"));
 
-                newsroom.tamper(1, (_, _) -> new Response.Refused(Response.Refusal.NOT_ALLOWED));
-                newsroom.tamper(2, (_, _) -> new Response.Refused(Response.Refusal.NOT_ALLOWED));
+                newsroom.tamper(1, (_, _) -> Response.Declined.as(Refusal.Reason.NOT_ALLOWED));
+                newsroom.tamper(2, (_, _) -> Response.Declined.as(Refusal.Reason.NOT_ALLOWED));
                 stopped.complete(null);
                 Polling.await(
                         "the failure", () -> ask(site, "GET", "state").contains(Text.of("problem_file_not_fetched")));

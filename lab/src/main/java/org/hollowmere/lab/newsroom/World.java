@@ -12,6 +12,7 @@ import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.lab.scenario.SeededRandom;
 import org.hollowmere.store.platform.Days;
+import org.jspecify.annotations.Nullable;
 
 /** The machines and people of one run. */
 final class World {
@@ -34,6 +35,13 @@ final class World {
     final List<SimJournalist> journalists = new ArrayList<>();
     final List<SimSource> sources = new ArrayList<>();
     final List<SimMachine> machines = new ArrayList<>();
+
+    /** The hosts once the newsroom had been founded. */
+    @Nullable
+    HostRuns founders;
+
+    /** An honest host first caught up by a hostile one's word that the group had served, and had had a break. */
+    boolean foundingWasSpoilt;
 
     /** When a removed host was switched off. */
     long switchedOffAt = -1;
@@ -67,7 +75,7 @@ final class World {
                 .toList();
     }
 
-    /** Those of the newest roster whose disks count. */
+    /** Those of the newest seatings whose disks count. */
     List<SimHost> honestHosts() {
         return hosts.stream().filter(host -> host.isHonest() && !host.removed).toList();
     }

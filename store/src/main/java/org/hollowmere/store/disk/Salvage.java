@@ -3,10 +3,13 @@ package org.hollowmere.store.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Format;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
 
@@ -14,29 +17,30 @@ import org.hollowmere.store.wire.Encoding;
 final class Salvage {
     // The columns of `records` and `label` in RecordTable.SCHEMA.
 
+    private static final int ID = 1;
     private static final int CHECKSUM = 10;
     private static final int BYTES = 11;
     private static final int LABEL = 1;
 
-    private final Policy policy;
+    private final Format format;
     private final Database fresh;
     private Label label;
     private boolean isOurs;
     private boolean hasForeignRecords;
     private long position;
 
-    private Salvage(Policy policy, Database fresh, Label label) {
-        this.policy = policy;
+    private Salvage(Format format, Database fresh, Label label) {
+        this.format = format;
         this.fresh = fresh;
         this.label = label;
     }
 
     /** The file is closed. Until the new one is whole, it is left as it is. */
-    static void run(Path file, Policy policy, Label owner) throws IOException {
+    static void run(Path file, Format format, Label owner) throws IOException {
         if (Platform.current().disk().freeSpace(file) < Files.size(file))
             throw new IOException("there is no room to mend its database");
         Database.replace(file, RecordTable.VERSION, RecordTable.SCHEMA, fresh -> {
-            var salvage = new Salvage(policy, fresh, owner);
+            var salvage = new Salvage(format, fresh, owner);
             RowScanner.scan(file, LABEL + 1, salvage::onLabel);
             RowScanner.scan(file, Row.COLUMN_COUNT, salvage::onRecord);
             if (salvage.hasForeignRecords && !salvage.isOurs) throw new Label.OtherGroup();
@@ -58,17 +62,24 @@ final class Salvage {
     /** Not all of a record need be signed, so its checksum must agree too, but for one bit, which may be what has flipped. */
     private void onRecord(RowScanner.Row row) throws IOException {
         byte[] bytes = row.bytes(BYTES);
-        if (bytes.length == 0 || Integer.bitCount((int) (row.number(CHECKSUM) ^ Row.crc(bytes))) > 1) return;
+        if (bytes.length == 0) return;
+        boolean isIntact = Integer.bitCount((int) (row.number(CHECKSUM) ^ Row.crc(bytes))) <= 1;
         Entry entry;
         try {
-            entry = policy.verify(bytes);
+            entry = format.verify(bytes);
 
         } catch (Malformed e) {
+            if (!isIntact) return;
             if (row.isListed() && Encoding.isOtherVersion(e)) throw new Database.OtherVersion();
             hasForeignRecords = true;
             return;
         }
-
+        if (!isIntact) {
+            Optional<Entry> mended =
+                    Arrays.equals(row.bytes(ID), entry.id().reveal()) ? format.mend(entry) : Optional.empty();
+            if (mended.isEmpty()) return;
+            entry = mended.get();
+        }
         isOurs = true;
         if (fresh.number("SELECT count(*) FROM records WHERE id = ? AND version >= ?", entry.id(), entry.version()) > 0)
             return;
