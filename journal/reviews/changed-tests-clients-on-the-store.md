@@ -40,6 +40,7 @@ Most tests only name the store's requests now, through `Wire`. Three kinds of ch
 | `aHostRefusesVersion2InAWayThatItCanRead` | The refusal only begins with the present version | No code is kept for old programs. They read that byte, and say that the hosts run another version |
 | `tombstonesWithoutProofsAreNotCopiedAndEndlessPagesHideNothing` | The desk may give other warnings beside "there may be more" | The second host cannot finish copying from the liar |
 | `aTipTellsItsReadersWhichTipsItsSourceHadSeenAndIsNoLongerForIt` | No postscript | Tips carry no checkpoint |
+| `aDeletionThatWasRefusedIsNotShownAsASuccess` | It looks for the box's class, and not for the word | It failed once. A thread's random name can have the word "success", and nothing else on that page can |
 | `CommandsIT` | Three hosts. The warnings are tried with one down and one restarted, and a tip is then sent and read | T19, on real processes |
 
 ## Dropped

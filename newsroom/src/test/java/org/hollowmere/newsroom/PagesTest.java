@@ -95,7 +95,7 @@ class PagesTest {
                 ask(site, "POST", "delete?thread=" + tick);
                 assertThat(ask(site, "GET", ""))
                         .contains(Text.of("desk_not_deleted", 1))
-                        .doesNotContain("success");
+                        .doesNotContain("box success");
                 assertThat(ask(site, "GET", "thread?id=nobody"))
                         .contains(Text.of("page_problem_no_thread_hint"))
                         .doesNotContain("desk list");
