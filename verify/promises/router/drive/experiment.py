@@ -10,7 +10,7 @@ from asyncio import sleep
 
 from drive.bridges import put_behind_bridges
 from drive.faults.hostile import corrupt
-from drive.hosts import found_hosts, plan_hosts
+from drive.hosts import all_read, found_hosts, plan_hosts
 from drive.messages import receiver, sender
 from drive.nemeses import torment
 from drive.network import add_distance, nft, put_behind_nat
@@ -119,7 +119,7 @@ async def experiment():
     await until(lambda: not run.messages and not run.visits, 2 * OUTCOME_S + 10)
     await until(lambda: not run.away, RECOVER_S)
     await sleep(3)  # Every mailbox's reader comes back, and reads to the end.
-    await until(lambda: not any(e.get("op") == "ack" for e in history[-1000:] if e["t"] > now() - 2), 60)
+    await until(lambda: not any(e.get("op") == "ack" for e in history[-1000:] if e["t"] > now() - 2) and all_read(), 60)
     note("end", away=sorted(run.away))
     for conn in list(run.conns):
         conn.abort()

@@ -5,7 +5,7 @@ import re
 import subprocess
 from typing import Any
 
-from drive.state import args, run
+from drive.state import args, history, run
 
 # The nemeses that can give a mailbox's router an old or empty disk.
 TAKE_DISKS = r"wipe(?!-)|rollback|half(?!-)|surge-|alone|bootstrap|isolated"
@@ -38,6 +38,15 @@ async def found_hosts() -> None:
     if run.hosts:
         joining = ["--bootstrap", args.out / "bootstrap", *["--testnet"] * args.testnet]
         await operate("found", "--wait-minutes", 2, *joining)
+
+
+def all_read() -> bool:
+    """A page can take seconds to come from the hosts, so a pause in the acks does not show that all is read."""
+    sends = {(e["conn"], e["stream"], e.get("seq")): e for e in history if e.get("op") == "send"}
+    acked = {e["msg"] for e in history if e.get("op") == "ack"}
+    read = {(s["by"], s["to"], s["key"]) for s in sends.values() if s["msg"] in acked}
+    confirmed = (sends.get((e["conn"], e["stream"], e["seq"])) for e in history if e.get("as") == "stored")
+    return all((s["by"], s["to"], s["key"]) in read for s in confirmed if s)
 
 
 def may_lose_its_disk(router: Any) -> bool:

@@ -96,6 +96,7 @@ final class MailHostsCommand {
     void status(@Mixin JoinOptions join, @Mixin Output output) throws Problem {
         GroupFolder group = GroupFolder.open(folder);
         Operator.Report report = online(group, join, operator -> operator.status(STATUS_LIMIT));
+        if (report.quorum().assurance() == Assurance.ALL) group.onAllServing();
         boolean isOpen = report.quorum().assurance().isAtLeast(Assurance.CONFIRMED);
         var text = new ArrayList<>(List.of(
                 isOpen ? "The group is open." : "The group is closed: its mailboxes refuse mail, and cannot be read."));
@@ -129,7 +130,7 @@ final class MailHostsCommand {
             throws Problem {
         if (seat < 1 || seat > Seating.SEATS)
             throw new Problem("There is no seat " + seat + ".", "The seats are 1, 2 and 3.");
-        Path file = GroupFolder.open(folder).replace(seat - 1, !seized);
+        Path file = GroupFolder.open(folder).replace(seat - 1, seized);
         output.show(Json.object("ok", true, "file", file.toString()), file.toString());
         output.progress(
                 "Start a router on the new machine with --mail-host and that file. Keep both other hosts running until"

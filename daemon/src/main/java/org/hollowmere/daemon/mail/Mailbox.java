@@ -37,8 +37,8 @@ public final class Mailbox implements Destination.Listener {
     /** After this it asks whether its hosts are there at all. */
     private static final long SLOW_WRITE_MILLIS = 3_000;
 
-    /** A lease set is renewed several times in this long. Without that, another router may have taken its place unnoticed. */
-    private static final long ABSENCE_MILLIS = 20_000;
+    /** The life of a lease set. With no renewal for so long, another router may have come and gone unnoticed. */
+    private static final long ABSENCE_MILLIS = 24_000;
 
     private final Plan plan;
     private final RouterLoop loop;
@@ -97,6 +97,7 @@ public final class Mailbox implements Destination.Listener {
 
     public MailboxCursor attach(Reader reader) {
         if (wasAbsent()) lookAgain();
+        lastTrouble = unavailable;
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
         cursor.begin();
         return cursor;
@@ -271,7 +272,7 @@ public final class Mailbox implements Destination.Listener {
     }
 
     private void onTrouble(StorageFailure failure) {
-        lastTrouble = failure;
+        if (failure.kind() != Kind.LATE && failure.kind() != Kind.OVER_QUOTA) lastTrouble = failure;
         if (failure.kind() == Kind.UNAVAILABLE) probe();
         onTrouble.accept(this, failure);
     }
@@ -329,6 +330,7 @@ public final class Mailbox implements Destination.Listener {
     }
 
     private static StorageFailure stillLoading() {
-        return new StorageFailure(Kind.UNAVAILABLE, "Its mail is still being loaded.", "Try again later.");
+        return new StorageFailure(
+                Kind.UNAVAILABLE, "Its mail is still being loaded, or its hosts are slow.", "Try again later.");
     }
 }

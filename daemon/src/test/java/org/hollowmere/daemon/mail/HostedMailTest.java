@@ -3,6 +3,7 @@ package org.hollowmere.daemon.mail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.DISK_FULL;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.OVER_QUOTA;
@@ -378,6 +379,95 @@ class HostedMailTest extends MailStories {
             changed[at] ^= 1;
             assertThatThrownBy(() -> format.verify(changed)).isInstanceOf(Malformed.class);
         }
+    }
+
+    /** Its router was killed while it took back a batch, and only one host has the tombstone. */
+    @Test
+    void aResendIsNotConfirmedByAMessageThatIsBeingTakenBack() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        awaitSameRecords();
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(2))) throw new IOException("cut");
+        };
+        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("Fewer than two");
+        cutOff(2);
+        reopen();
+        store.warmUp();
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+
+        cutOff(-1);
+        awaitSameRecords();
+        reopen();
+
+        assertThat(texts()).hasSize(1);
+    }
+
+    @Test
+    void aCopyFromBeforeTheMoveCanMoveAgain(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        try (MailStore old = Mail.open(file)) {
+            old.store(List.of(stored("a", 0, "read"), stored("b", 0, "unread")), start, _ -> {});
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+            readAndRemove("a", 0);
+            reopen();
+
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void oldMailMovesToHostsThatAnotherMachineHasUsed(@TempDir Path here) throws Exception {
+        store(stored("a", 0, "read"));
+        readAndRemove("a", 0);
+        store.sweep(start);
+        Path file = here.resolve("box.db");
+        Mail.put(file, stored("b", 0, "unread"));
+
+        try (MailStore old = Mail.open(file)) {
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void anAckIsNotForgottenWhenItsOnlyWitnessFallsSilent() throws Exception {
+        store(stored("a", 0, "read"));
+        awaitSameRecords();
+        cutOff(0);
+        readAndRemove("a", 0);
+        network.tap = (from, to, request) -> {
+            boolean isSilent = to.equals(group.address(2)) && parse(request) instanceof Request.Get;
+            if (!from.equals(caller) || to.equals(group.address(1)) || isSilent) throw new IOException("cut");
+        };
+        reopen();
+
+        var shown = new ArrayList<String>();
+        var _ = catchThrowable(() -> shown.addAll(texts()));
+        assertThat(shown).isEmpty();
+    }
+
+    @Test
+    void norIsItErasedAsARepeatOfThatMessage() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        awaitSameRecords();
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(2))) throw new IOException("cut");
+        };
+        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("Fewer than two");
+        cutOff(2);
+        reopen();
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).hasSize(1);
+        store.remove(Map.of(), 0, start);
+
+        cutOff(-1);
+        awaitSameRecords();
+        reopen();
+
+        assertThat(texts()).hasSize(1);
     }
 
     private Arrival hurried(Arrival arrival) {

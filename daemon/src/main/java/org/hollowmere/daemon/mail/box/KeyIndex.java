@@ -28,10 +28,12 @@ final class KeyIndex {
     private static final int QUOTA_PER_RESERVE = 4;
     private static final long MEASURE_EVERY_MILLIS = Duration.ofHours(1).toMillis();
 
-    private record Known(long storedAt, boolean isThatLetter) {}
+    private record Known(
+            long storedAt, boolean isThatLetter, @Nullable Position parcel) {}
 
     private final Storage storage;
     private final Scratch scratch;
+    private final OwnRecords own;
     /** For each writer, the last of its records that has been loaded. It writes them one after the other. */
     private final Map<Long, Position> loaded = new HashMap<>();
 
@@ -41,7 +43,8 @@ final class KeyIndex {
     private boolean hasHadRoom;
     private @Nullable KeyReserve reserve;
 
-    KeyIndex(Storage storage, Scratch scratch) {
+    KeyIndex(Storage storage, Scratch scratch, OwnRecords own) {
+        this.own = own;
         this.storage = storage;
         this.scratch = scratch;
     }
@@ -80,7 +83,16 @@ final class KeyIndex {
     /** Whether a message with that key need not be stored. False if that is not known yet. */
     synchronized boolean has(byte[] digest, long networkTime) throws StorageFailure {
         Known known = find(digest, Position.START, 0);
-        return known != null && networkTime - known.storedAt <= MessageKey.LIFE_MILLIS;
+        return known != null && !mayBeTakenBack(known) && networkTime - known.storedAt <= MessageKey.LIFE_MILLIS;
+    }
+
+    /** Before {@link #claim}: a letter may be dropped as a repeat only if the one that it repeats stays. It may wait for hosts. */
+    void secureOriginalOf(Parcel parcel, Parcel.Letter letter) throws StorageFailure {
+        Known known = find(letter.digest(), parcel.position(), letter.seq());
+        if (known == null || known.parcel == null || known.parcel.equals(parcel.position()) || !mayBeTakenBack(known))
+            return;
+        if (!storage.keep(known.parcel))
+            scratch.update("DELETE FROM keys WHERE digest = ? AND parcel = ?", letter.digest(), known.parcel);
     }
 
     /** Whether a stored letter is the one that is shown of those with its key. The first that is asked about is. */
@@ -128,10 +140,16 @@ final class KeyIndex {
         scratch.update("DELETE FROM keys WHERE stored_at < ?", time - MessageKey.LIFE_MILLIS);
     }
 
+    /** Another run's unread message may have had no receipt. */
+    private boolean mayBeTakenBack(Known known) {
+        return storage.isRemote() && known.parcel != null && !own.has(known.parcel);
+    }
+
     private @Nullable Known find(byte[] digest, Position parcel, long seq) throws StorageFailure {
         List<Known> found = scratch.query(
-                "SELECT stored_at, parcel IS ? AND seq = ? FROM keys WHERE digest = ?",
-                row -> new Known(row.getLong(1), row.getBoolean(2)),
+                "SELECT parcel, stored_at, parcel IS ? AND seq = ? FROM keys WHERE digest = ?",
+                row -> new Known(
+                        row.getLong(2), row.getBoolean(3), row.getBytes(1) == null ? null : ParcelIndex.position(row)),
                 parcel,
                 seq,
                 digest);

@@ -73,6 +73,9 @@ public final class MailStore implements AutoCloseable {
     public final class Pass {
         private final long id = passes.incrementAndGet();
         private volatile boolean wantsOthers = true;
+        /** What is marked as shown outlasts a failure in the middle of its page. */
+        private final List<Shown> found = new ArrayList<>();
+
         private boolean inOthers;
         private Position after = Position.START;
         private long ownUpTo;
@@ -85,8 +88,9 @@ public final class MailStore implements AutoCloseable {
         /** The next few messages; none if the reader has seen them all. */
         public List<Shown> read() throws StorageFailure {
             return checked(() -> {
-                var shown = new ArrayList<Shown>();
-                while (shown.isEmpty() && readPage(shown)) {}
+                while (found.isEmpty() && readPage(found)) {}
+                List<Shown> shown = List.copyOf(found);
+                found.clear();
                 return shown;
             });
         }
@@ -158,7 +162,7 @@ public final class MailStore implements AutoCloseable {
     public MailStore(Storage storage) {
         this.storage = storage;
         own = new OwnRecords(Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
-        keys = new KeyIndex(storage, scratch);
+        keys = new KeyIndex(storage, scratch, own);
         parcels = new ParcelIndex(scratch, keys, own);
     }
 
@@ -198,7 +202,7 @@ public final class MailStore implements AutoCloseable {
     /** Erases what batches that failed may have left. Meanwhile no reader is shown it. */
     public void retractUnconfirmed() throws StorageFailure {
         for (List<Name> names = own.retracted(); !names.isEmpty(); names = own.retracted()) {
-            storage.erase(names);
+            storage.retract(names);
             own.onErased(names);
         }
     }

@@ -74,6 +74,7 @@ final class ParcelIndex {
         long end = first;
         for (Parcel.Letter letter : parcel.letters()) {
             if (letter.digest().length > 0) {
+                keys.secureOriginalOf(parcel, letter);
                 if (!keys.claim(parcel, letter)) continue;
                 claimed.add(new MessageKey(letter.digest(), parcel.storedAt()));
             }

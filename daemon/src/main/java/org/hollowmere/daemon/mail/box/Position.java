@@ -33,7 +33,7 @@ public record Position(long began, long writer, long count) implements Comparabl
                 : Long.compareUnsigned(count, other.count);
     }
 
-    Position withCount(long other) {
+    public Position withCount(long other) {
         return new Position(began, writer, other);
     }
 }

@@ -82,10 +82,10 @@ final class Removal {
         Position record = theirKeys.size() == 0 ? null : own.next(networkTime);
         if (record != null) items.add(new Item(new Name(Section.KEYS, record), 0, theirKeys.toByteArray()));
         if (!items.isEmpty()) storage.write(items);
+        if (record != null) keys.add(record, MessageKey.parse(theirKeys.toByteArray()));
         for (Note note : notes) parcels.add(note);
         if (!names.isEmpty()) storage.erase(List.copyOf(names));
         for (Position parcel : covered.keySet()) parcels.onErased(parcel);
-        if (record != null) keys.add(record, MessageKey.parse(theirKeys.toByteArray()));
         covered.clear();
         names.clear();
         notes.clear();

@@ -72,6 +72,16 @@ public interface Storage extends AutoCloseable {
     /** For good, also if a record has not been written yet. */
     void erase(List<Name> names) throws StorageFailure;
 
+    /** Erases what a failed {@link #append} may have written, unless another run has had it {@linkplain #keep kept}. */
+    default void retract(List<Name> names) throws StorageFailure {
+        erase(names);
+    }
+
+    /** Makes sure that the run which wrote a parcel cannot take it back, by a write that is still spreading. False if it is gone. */
+    default boolean keep(Position parcel) throws StorageFailure {
+        return true;
+    }
+
     /** It has all that was written before the call, and not erased. What it has is durable. */
     Page list(Section section, Position after) throws StorageFailure;
 

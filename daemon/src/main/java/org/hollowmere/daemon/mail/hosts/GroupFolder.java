@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -20,6 +21,7 @@ import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
+import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Tag;
@@ -90,7 +92,7 @@ public final class GroupFolder {
 
     /** The key file of the seat's present holder, counting seats from 0. */
     public Path hostFile(int seat) {
-        return folder.resolve("host-" + seatings().get(seat).number() + ".key");
+        return keyFile(seatings().get(seat));
     }
 
     /** Whether its hosts have ever served. They must then never be founded again, which would hide the loss of their disks. */
@@ -142,19 +144,40 @@ public final class GroupFolder {
     }
 
     /**
-     * Signs a new host into a seat, which it takes when it starts, and returns its key file. The old
-     * holder is ousted as soon as a host hears of that.
-     *
-     * @param drain whether the others go on copying from the present holder
+     * Signs a new host into a seat, and returns its key file. The old holder is ousted as soon as a host hears of that, so
+     * nobody is told before the new one starts, unless the old one is {@code seized}.
      */
-    public Path replace(int seat, boolean drain) throws Problem {
-        SeatKey key = SeatKey.replacing(MailPolicy.PURPOSE, root, view, seat, drain);
-        learn(key.view());
+    public Path replace(int seat, boolean seized) throws Problem {
         try {
-            write(hostFile(seat), key.revealText());
-            return hostFile(seat);
+            Optional<SeatKey> awaited = awaited();
+            View known = awaited.map(key -> view.merge(key.view())).orElse(view);
+            if (!seized
+                    && awaited.isPresent()
+                    && known.runOf(awaited.get().address())
+                            .filter(run -> run.seating().seat() != seat)
+                            .isPresent()) {
+                throw new Problem(
+                        "The last new host is not known to serve yet, and replacing two at once would close the group.",
+                        "Start it, and run `hollowmere mail-hosts status` until all three serve.");
+            }
+            SeatKey key = SeatKey.replacing(MailPolicy.PURPOSE, root, known, seat, !seized);
+            Path file = keyFile(key.view().seatings().get(seat));
+            write(awaitedFile(), key.revealText());
+            if (seized) learn(key.view());
+            write(file, key.revealText());
+            return file;
         } catch (IOException e) {
-            throw Problem.cannot("write " + hostFile(seat), e, CHECK_DISK);
+            throw Problem.cannot("write to " + folder, e, CHECK_DISK);
+        }
+    }
+
+    /** All three serve, so a new host that is among them has caught up. */
+    public void onAllServing() throws Problem {
+        try {
+            if (awaited().filter(key -> view.runOf(key.address()).isPresent()).isPresent())
+                PrivateFiles.delete(awaitedFile());
+        } catch (IOException e) {
+            throw Problem.cannot("write to " + folder, e, CHECK_DISK);
         }
     }
 
@@ -179,6 +202,21 @@ public final class GroupFolder {
         var out = new WireWriter().bytes(root.reveal());
         view.write(out);
         return FileFormat.MAIL_GROUP.wrap(out.toBytes());
+    }
+
+    private Optional<SeatKey> awaited() throws Problem {
+        return Files.exists(awaitedFile())
+                ? Optional.of(HostedStore.readKey(awaitedFile(), MailPolicy.PURPOSE))
+                : Optional.empty();
+    }
+
+    /** The key of the newest host, until that is known to serve. */
+    private Path awaitedFile() {
+        return folder.resolve("awaited");
+    }
+
+    private Path keyFile(Seating seating) {
+        return folder.resolve("host-" + seating.number() + ".key");
     }
 
     private Path foundedMark() {

@@ -45,6 +45,11 @@ public final class HostedStorage implements Storage {
     /** With the time that a router takes to start, a closed group is known within the 45 s of promise 4. */
     private static final int RETRIES_OF_PATIENCE = 25;
 
+    /** The versions of a parcel after its first: its writer is taking it back, or another run relies on it. */
+    private static final long VOID = 1;
+
+    private static final long KEPT = 2;
+
     private static final int SHORT_BYTES = 32 << 10;
     private static final byte[] NO_CREDENTIAL = {};
     private static final List<Section> SECTIONS = List.of(Section.KEYS, Section.NOTES, Section.PARCELS);
@@ -104,12 +109,28 @@ public final class HostedStorage implements Storage {
         return bytes[0];
     }
 
-    /** It can be repeated. */
+    /**
+     * It can be repeated, and what has since been erased stays so. If the hosts have a floor from another machine, older
+     * records go just above it.
+     */
     public void copyFrom(Storage other) throws StorageFailure {
         for (Section section : SECTIONS) {
+            Slice slice = call(
+                    wait -> reads.scan(
+                            sealer.box(section == Section.KEYS ? section : Section.PARCELS),
+                            Optional.empty(),
+                            NO_CREDENTIAL,
+                            wait),
+                    patience.multipliedBy(2));
+            confirm(slice.quorum());
+            long floor = slice.floor().map(found -> found.entry().version()).orElse(0L);
             other.forEachPage(section, items -> {
-                for (List<Entry> some : batches(items.stream().map(sealer::seal).toList()))
-                    putWhole(some, NO_CREDENTIAL, patience.multipliedBy(4));
+                for (List<Entry> some : batches(items.stream()
+                        .map(item -> sealer.seal(above(floor, item)))
+                        .toList())) {
+                    confirm(call(wait -> longWrites.write(some, NO_CREDENTIAL, wait), patience.multipliedBy(4))
+                            .took(some));
+                }
             });
         }
         forgetWhatIsKnown();
@@ -185,6 +206,32 @@ public final class HostedStorage implements Storage {
         for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
+    /** A tombstone that reached one host would outrank all that a later run can write, so it follows a confirmed void. */
+    @Override
+    public void retract(List<Name> names) throws StorageFailure {
+        put(names.stream()
+                .filter(name -> name.section() == Section.PARCELS)
+                .map(name -> sealer.seal(new Item(name, VOID, new byte[0])))
+                .toList());
+        erase(names);
+    }
+
+    @Override
+    public boolean keep(Position parcel) throws StorageFailure {
+        List<Item> items =
+                list(Section.PARCELS, parcel.withCount(parcel.count() - 1)).items();
+        if (items.isEmpty() || !items.getFirst().name().position().equals(parcel)) return false;
+        if (items.getFirst().version() == KEPT) return true;
+        var kept = new Item(items.getFirst().name(), KEPT, items.getFirst().body());
+        List<Entry> entries = List.of(sealer.seal(kept));
+        Receipts receipts =
+                call(wait -> writerOf(entries).write(entries, NO_CREDENTIAL, wait), patience.multipliedBy(2));
+        confirm(receipts.took(entries));
+        if (!receipts.deleted(0).standings().isEmpty()) return false;
+        cache(Section.PARCELS).onReplaced(kept);
+        return true;
+    }
+
     @Override
     public Page list(Section section, Position after) throws StorageFailure {
         try {
@@ -192,6 +239,12 @@ public final class HostedStorage implements Storage {
         } finally {
             if (isClosed) forgetWhatIsKnown();
         }
+    }
+
+    private static Item above(long floor, Item item) {
+        Position at = item.name().position();
+        var moved = new Position(Math.max(floor, at.began()), at.writer(), at.count());
+        return new Item(new Name(item.name().section(), moved), item.version(), item.body());
     }
 
     private void remember(List<Item> items) {
@@ -217,7 +270,8 @@ public final class HostedStorage implements Storage {
             confirm(slice.quorum());
             Set<RecordId> erased = repair(slice);
             for (Found found : slice.found()) {
-                if (!erased.contains(found.entry().id())) items.add(open(section, found.entry()));
+                boolean isVoid = section == Section.PARCELS && found.entry().version() == VOID;
+                if (!isVoid && !erased.contains(found.entry().id())) items.add(open(section, found.entry()));
             }
             from = slice.next();
         }
@@ -272,7 +326,9 @@ public final class HostedStorage implements Storage {
             for (int i = 0; i < some.size(); i++) {
                 RecordId id = some.get(i).id();
                 int claims = receipts.deleted(i).standings().size();
-                if (claims > 1 || (claims == 1 && hasTombstone(id))) erased.add(id);
+                if (claims == 0 || receipts.whole(i).standings().size() > 1) continue; // No ack of it was confirmed.
+                if (claims == 1 && !hasTombstone(id)) throw failure(Refusal.Reason.UNREACHABLE);
+                erased.add(id);
             }
         }
         return erased;

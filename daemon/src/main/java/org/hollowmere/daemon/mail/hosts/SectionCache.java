@@ -73,6 +73,11 @@ final class SectionCache {
         }
     }
 
+    /** Unless it has been erased meanwhile. */
+    synchronized void onReplaced(Item item) {
+        if (items.containsKey(item.name().position())) onWritten(item);
+    }
+
     synchronized void onErased(Position position) {
         remove(position);
         if (erasedMeanwhile != null) erasedMeanwhile.add(position);
