@@ -51,7 +51,8 @@ So a desk stores a signed mark for each letter, as a record. A letter without on
 
 A mark's id was at first the hash of the journalist's key and the letter's id. A source knows both, and could have asked for it to see when each desk is online. It is the hash of the signature.
 
-**What it costs.** A disk that is restored after a deleted letter's tombstone has expired brings that letter back as unfetched. A desk that had it passes over it, but one that has been away since before the letter will fetch it. A flood that fills a host to 75% ends the grace, though never before a tip's date.
+**What it costs.** A disk that is restored after a deleted letter's tombstone has expired brought that letter back as unfetched, and a second reader showed a colleague reading it. So marks, which have no box, are kept for a year past their date, and the letter is erased again once that host serves.
+A desk that has been away since before the letter can still fetch it while that host catches up, or if the disk is over a year old, or if every desk that had it has been removed. Hosts keep a year's record of which desk fetched how many letters. A flood that fills a host to 75% ends the grace, though never before a tip's date.
 
 ## The migration
 

@@ -32,8 +32,9 @@ class DuplicatedHostTest {
             SourceSession visit = newsroom.visit(newsroom.newSource());
             NewsroomHost duplicate = startDuplicate(newsroom);
             newsroom.awaitState(1, Standing.State.OUSTED);
-            assertThat(FakeNewsroom.isConfirmed(() -> visit.send("during", List.of(), Upload.ProgressListener.NONE)))
-                    .isFalse();
+            SourceSession.Sent sent = visit.send("during", List.of(), Upload.ProgressListener.NONE);
+            assertThat(sent.isConfirmed()).isFalse();
+            assertThat(sent.copies()).isEqualTo(1);
             Polling.await(
                     "it says why", () -> newsroom.host(1).warnings().toString().contains("Another machine"));
 
@@ -41,7 +42,7 @@ class DuplicatedHostTest {
             newsroom.awaitCaughtUp();
             newsroom.confirm(newsroom.newSource(), "after");
             assertThat(newsroom.sync(ada)).isEmpty();
-            assertThat(FakeNewsroom.texts(ada)).contains("after");
+            assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("during", "after");
         }
     }
 

@@ -16,12 +16,14 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.DeskKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,35 @@ class OverdueTipTest {
     @AfterEach
     void stop() throws Exception {
         newsroom.close();
+    }
+
+    @Test
+    void oneOldDiskDoesNotBringBackADeletedTipAfterItsDate() throws Exception {
+        JournalistStore ben = newsroom.hire("Ben");
+        newsroom.send(source, "tip");
+        newsroom.awaitCaughtUp();
+        newsroom.stop(3);
+        Disks.copy(newsroom.disk(3), root.resolve("snapshot"));
+        newsroom.start(3);
+        newsroom.awaitCaughtUp();
+        newsroom.sync(ada);
+        ada.inbox().onListed(ada.inbox().threads());
+        assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+        moveTo(45);
+        Polling.await("the tombstones to go", () -> {
+            moveTo(45);
+            return newsroom.recordsAt(1, NewsroomRecord.Kind.DELETION).isEmpty()
+                    && newsroom.recordsAt(2, NewsroomRecord.Kind.DELETION).isEmpty();
+        });
+
+        newsroom.stop(3);
+        Disks.wipe(newsroom.disk(3));
+        Disks.copy(root.resolve("snapshot"), newsroom.disk(3));
+        newsroom.start(3);
+        newsroom.awaitCaughtUp();
+        newsroom.sync(ben);
+
+        assertThat(FakeNewsroom.texts(ben)).isEmpty();
     }
 
     @Test

@@ -13,7 +13,7 @@ import org.hollowmere.store.wire.Suite;
  * A journalist's word that their desk has a letter with its files. Until a letter has one, hosts tell their operators that
  * mail is waiting, and keep it past its date.
  *
- * @param expires the day on which hosts erase the mark
+ * @param expires the day from which hosts may erase the mark
  */
 public record FetchMark(JournalistId journalist, ItemId letter, int expires, byte[] signature) {
     /** A mark outlasts its letter by this much, so that a host that was away does not bring the letter back. */

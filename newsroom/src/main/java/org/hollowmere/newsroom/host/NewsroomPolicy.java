@@ -41,6 +41,9 @@ public final class NewsroomPolicy implements Policy {
 
     private static final long DIRECTORY_BYTES = 2 << 20;
 
+    /** As long as backups are usually kept. Unlike a tombstone, a mark has no box, so no phrase leads to it. */
+    private static final int MARK_DAYS_PAST_DATE = 365;
+
     private final Records records;
     private final long quota;
     private final Runnable onChange;
@@ -139,7 +142,11 @@ public final class NewsroomPolicy implements Policy {
                 };
             // It must last as long as another host may keep what it deletes.
             case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> unfetched.mayLinkTo(tombstone.header());
-            case NewsroomRecord.Prekey _, NewsroomRecord.Fetched _ -> false;
+            // Without it, an old disk would bring its letter back as one that nobody has fetched.
+            case NewsroomRecord.Fetched _ ->
+                !today.hasExpired(entry.expires() + MARK_DAYS_PAST_DATE)
+                        && holdings.bytesOf(Records.DIRECTORY) < roomForMarks() / 2;
+            case NewsroomRecord.Prekey _ -> false;
         };
     }
 
@@ -211,8 +218,12 @@ public final class NewsroomPolicy implements Policy {
         return hasGoodDate ? otherwise : Admission.refusing(Refusal.Reason.WRONG_DATE);
     }
 
+    private long roomForMarks() {
+        return quota / MARKS_SHARE + DIRECTORY_BYTES;
+    }
+
     private Optional<Refusal> roomForMark(Holdings holdings) {
-        boolean hasRoom = holdings.bytesOf(Records.DIRECTORY) < quota / MARKS_SHARE + DIRECTORY_BYTES;
+        boolean hasRoom = holdings.bytesOf(Records.DIRECTORY) < roomForMarks();
         return hasRoom ? Optional.empty() : Optional.of(Refusal.of(Refusal.Reason.QUOTA));
     }
 
