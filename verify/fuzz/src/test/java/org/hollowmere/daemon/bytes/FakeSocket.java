@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.bytes;
 
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketOption;
@@ -93,7 +94,12 @@ public final class FakeSocket extends SocketChannel {
 
     @Override
     public Socket socket() {
-        throw new UnsupportedOperationException();
+        return new Socket() {
+            @Override
+            public InetAddress getLocalAddress() {
+                return InetAddress.getLoopbackAddress();
+            }
+        };
     }
 
     @Override
