@@ -22,7 +22,7 @@
 | `aRemovedHostDoesNotAdvise…`, `aHostSaysThatItWasRemoved…`, `aSeizedHost…`, `everyHostIsReplaced…`, `aHostThatAnswersIsNotDropped…`, `newHostsCanBeStarted…`, `aHostFollowsARoster…`, `anOldDiskRestoresNothing…` | Three hosts, and today's sentences |
 | `anEmptyHostIsNotTrustedUntil…`, `anEmptyHostThatIsAlone…` | One host's answer is never a read. The first now has a third host, and the second is refused where it was warned |
 | `aHostThatCannotEraseWhatHasExpired…` | The file that will not go is a tip's own, on day 32 |
-| `DuplicatedHostTest` | The older machine is unseated by the newer one's run, and not by its router. `orBeforeEitherMachineHasNoticedTheOther` passes: the tip is not confirmed |
+| `DuplicatedHostTest` | The older machine is unseated by the newer one's run, and not by its router. `orBeforeEitherMachineHasNoticedTheOther` passes: the tip is not confirmed. In `itsHostSignsForNothing…` one host's answer is no longer enough to seal a tip, so that tip must be refused and never arrive, where it had one receipt |
 | `DamagedHostTest` | The same damage in the store's tables. "The only host" is the only one of two whose disk is not empty. `size` takes the place of the column `chunks`. `aHostCatchesUpThoughDamageGaveTwoRowsOnePosition` damages the index, since a position is now the row's own key |
 | `theOnlyHostDoesNotSayThatItHasCaughtUpWithoutItsMail`, `adoptKeepsAHostThatWasAddedBefore…`, `norThroughAHigherRoster…` | They were expected to fail, and pass. The first has two hosts |
 | `theAdviceOnASixthHostMakesRoomForIt` | A fourth |

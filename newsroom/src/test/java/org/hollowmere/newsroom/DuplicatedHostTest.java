@@ -12,6 +12,7 @@ import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.protocol.Standing;
@@ -32,9 +33,8 @@ class DuplicatedHostTest {
             SourceSession visit = newsroom.visit(newsroom.newSource());
             NewsroomHost duplicate = startDuplicate(newsroom);
             newsroom.awaitState(1, Standing.State.OUSTED);
-            SourceSession.Sent sent = visit.send("during", List.of(), Upload.ProgressListener.NONE);
-            assertThat(sent.isConfirmed()).isFalse();
-            assertThat(sent.copies()).isEqualTo(1);
+            assertThatThrownBy(() -> visit.send("during", List.of(), Upload.ProgressListener.NONE))
+                    .hasMessageStartingWith(Text.of("problem_catching_up"));
             Polling.await(
                     "it says why", () -> newsroom.host(1).warnings().toString().contains("Another machine"));
 
@@ -42,7 +42,7 @@ class DuplicatedHostTest {
             newsroom.awaitCaughtUp();
             newsroom.confirm(newsroom.newSource(), "after");
             assertThat(newsroom.sync(ada)).isEmpty();
-            assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("during", "after");
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("after");
         }
     }
 

@@ -79,6 +79,7 @@ class OverdueTipTest {
         Disks.copy(root.resolve("snapshot"), newsroom.disk(3));
         newsroom.start(3);
         newsroom.awaitCaughtUp();
+        assertThat(newsroom.itemsAt(3)).isEmpty();
         newsroom.sync(ben);
 
         assertThat(FakeNewsroom.texts(ben)).isEmpty();
