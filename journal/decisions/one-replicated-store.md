@@ -27,7 +27,7 @@ What each objection changed, and what shows that it is needed:
 | Two starts have the same run | A nonce in each run | `SAME_RUN` |
 | A clock goes back | Ask every donor twice, and start above the known runs | `ONE_ROUND` |
 | A seating dated 2037 outranks its replacement | Seatings have numbers | |
-| A receipt's view is read before a group commit | The standing is taken before and after, and the work repeated if they differ | `EARLY_VIEW` |
+| A receipt's view is read before a group commit | A response names only the runs that its host knew both before and after the work. At first the work was repeated if the views differed, which let a liar stop the others by beginning runs | `EARLY_VIEW` |
 | Catching up never ends under load | Each range is compared once, and the log has the rest | |
 | A liar lists junk for ever | Each donor may exceed the quota by a quarter | |
 | A newcomer copies 50 GB before it serves | Chunks have their own stream, and a flag | |
@@ -68,6 +68,7 @@ Not modelled: chunks, expiry, floors, founding, the copying from former holders,
 | One liar could make a new group look as if it had had a loss, since the others inherit `unbroken_since` from their donors | A run that the operator has founded inherits none. It can still do so by posing as a serving host before the founding, which the search counts apart |
 | One liar and one silent host gave sources and desks a false warning of a loss | They take the earlier of two. They are told meanwhile that there may be more |
 | A flipped bit in a count of chunks made a file look unfinished, and nobody was told | The count has a checksum |
-| Three warnings outlasted their causes | Each follows the present state |
+| A source was told that every host had refused a tip, which a repeated offer then stored at a host that was catching up | A host that has refused a record is not offered it again within that write |
+| Four warnings outlasted their causes | Each follows the present state |
 
 One liar and one restart can still give a false warning. To the restarted host, a donor that lies about serving looks exactly like the second old disk of a real loss.

@@ -1,5 +1,6 @@
 package org.hollowmere.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
@@ -26,8 +28,10 @@ import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
@@ -239,6 +243,40 @@ class GroupTest {
 
         assertThat(write(TWO, SampleRecords.record(1)).whyNot().reason()).isEqualTo(Refusal.Reason.QUOTA);
         assertThat(offers).hasValue(1);
+    }
+
+    @Test
+    void aHostThatKeepsBeginningRunsNeitherStopsTheOthersNorIsNamedInTheirReceipts(@TempDir Path folder)
+            throws Exception {
+        var duringEachWrite = new AtomicReference<Runnable>();
+        var interrupted = new SampleRecords() {
+            @Override
+            public Admission admit(Entry entry, byte[] credential, Today today) {
+                requireNonNull(duringEachWrite.get()).run();
+                return Admission.GRANTED;
+            }
+        };
+        try (var other = new FakeGroup(folder, _ -> interrupted);
+                GroupClient writer = other.client(policy)) {
+            var run = new AtomicReference<>(
+                    other.host(2).standing().view().runOf(other.address(2)).orElseThrow());
+            other.kill(2);
+            duringEachWrite.set(() -> {
+                Run next = run.updateAndGet(
+                        last -> requireNonNull(last).next(other.key(2).seed(), 0));
+                byte[] hello =
+                        new Request.Envelope(other.seatings().with(List.of(next)), new Request.Hello(false)).toBytes();
+                for (int host : List.of(0, 1)) other.host(host).answer(other.address(2), hello);
+            });
+
+            List<Entry> entries = List.of(SampleRecords.record(1));
+            Quorum took = writer.write(entries, NO_CREDENTIAL, Patience.confirmed(Duration.ofSeconds(30)))
+                    .took(entries);
+            assertThat(took.assurance()).isEqualTo(Assurance.CONFIRMED);
+            assertThat(took.standings().values())
+                    .allMatch(it ->
+                            it.view().runOf(other.address(2)).orElseThrow().startedAt() == 0);
+        }
     }
 
     @Test

@@ -46,6 +46,15 @@ public record View(GroupId group, List<Run> runs) {
         return new View(group, List.copyOf(highest.values()));
     }
 
+    /** With each run that the earlier view lacks as one that has yet to start, which matches no host's. */
+    public View unchangedSince(View earlier) {
+        return new View(
+                group,
+                runs.stream()
+                        .map(run -> earlier.runs.contains(run) ? run : Run.awaited(run.seating()))
+                        .toList());
+    }
+
     public List<Seating> seatings() {
         return runs.stream().map(Run::seating).toList();
     }

@@ -47,21 +47,21 @@ final class Answers {
 
     /**
      * A receipt must name a view from after its commit, and a listing one from before it was read. So the standing is taken
-     * both before and after, and the work is done again if they differ.
+     * both before and after, and names only the runs that are in both. Declining instead would let a host that keeps
+     * beginning runs stop the other two.
      */
     Response.Envelope to(Address caller, byte[] bytes) {
         try {
             Request.Envelope envelope =
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
-            for (int tries = 0; tries < 2; tries++) {
-                Standing before = host.standing();
-                Response response = answer(caller, envelope.request(), before);
-                Standing after = host.standingFor(caller);
-                if (before.view().equals(after.view()) && before.state() == after.state())
-                    return new Response.Envelope(after, response);
-            }
-            return declined(Refusal.Reason.CATCHING_UP);
+            Standing before = host.standing();
+            Response response = answer(caller, envelope.request(), before);
+            Standing after = host.standingFor(caller);
+            boolean isSameRun =
+                    before.view().runOf(host.address()).equals(after.view().runOf(host.address()));
+            if (!isSameRun || before.state() != after.state()) return declined(Refusal.Reason.CATCHING_UP);
+            return new Response.Envelope(after.with(after.view().unchangedSince(before.view())), response);
         } catch (Malformed e) {
             return declined(Encoding.isOtherVersion(e) ? Refusal.Reason.OTHER_VERSION : Refusal.Reason.INVALID);
         } catch (Shelf.Closed | Database.Damaged _) {

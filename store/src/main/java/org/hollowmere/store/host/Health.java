@@ -45,7 +45,9 @@ final class Health {
             }
         }
         if (seated.stream().anyMatch(Peer::isSilent)) warnings.add(HostStatus.Warning.SILENT_PEER);
-        if (copiers.stream().anyMatch(copier -> copier.lacksRoom() && !copier.peer().isSilent())) warnings.add(HostStatus.Warning.NO_ROOM_TO_COPY);
+        if (copiers.stream()
+                .anyMatch(copier -> copier.lacksRoom() && !copier.peer().isSilent()))
+            warnings.add(HostStatus.Warning.NO_ROOM_TO_COPY);
         return warnings;
     }
 }

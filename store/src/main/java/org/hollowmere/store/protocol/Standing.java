@@ -31,6 +31,10 @@ public record Standing(
         }
     }
 
+    public Standing with(View other) {
+        return new Standing(other, state, unbrokenSince, founding, hasAllChunks, percentFull);
+    }
+
     static Standing read(WireReader in, View known) throws Malformed {
         return new Standing(
                 View.read(in, known), in.oneOf(State.values()), in.i64(), in.flag(), in.flag(), Math.min(100, in.u8()));
