@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hosts keep a tip past its date until a desk has it. Desks must be able to take it then, and must let go of no other. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -57,6 +58,16 @@ class OverdueTipTest {
 
     @Test
     void oneOldDiskDoesNotBringBackADeletedTipAfterItsDate() throws Exception {
+        restoreADiskAfterADeletedTipsDate(false);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/old-disk-revives-an-expired-tip.md")
+    void norIfTheJournalistWhoDeletedItHasLeft() throws Exception {
+        restoreADiskAfterADeletedTipsDate(true);
+    }
+
+    private void restoreADiskAfterADeletedTipsDate(boolean deleterLeaves) throws Exception {
         JournalistStore ben = newsroom.hire("Ben");
         newsroom.send(source, "tip");
         newsroom.awaitCaughtUp();
@@ -67,6 +78,10 @@ class OverdueTipTest {
         newsroom.sync(ada);
         ada.inbox().onListed(ada.inbox().threads());
         assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+        if (deleterLeaves) {
+            newsroom.admin.removeJournalist("Ada");
+            newsroom.publish();
+        }
         moveTo(45);
         Polling.await("the tombstones to go", () -> {
             moveTo(45);

@@ -346,7 +346,7 @@ final class NewsroomCommand {
             System.out.println("  journalist   " + JournalistNames.of(journalist, terms.journalists()));
         if (file.seatings().size() < Seating.SEATS) {
             System.out.println(
-                    "\nWith two hosts, nothing is confirmed while either is down. Add a third, with `hollowmere newsroom add-host`.");
+                    "\nWith two hosts, nobody can write or read while either is down. Add a third, with `hollowmere newsroom add-host`.");
         }
     }
 }
