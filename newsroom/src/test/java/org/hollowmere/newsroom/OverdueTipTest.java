@@ -16,18 +16,21 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.DeskKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hosts keep a tip past its date until a desk has it. Desks must be able to take it then, and must let go of no other. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -51,6 +54,50 @@ class OverdueTipTest {
     @AfterEach
     void stop() throws Exception {
         newsroom.close();
+    }
+
+    @Test
+    void oneOldDiskDoesNotBringBackADeletedTipAfterItsDate() throws Exception {
+        restoreADiskAfterADeletedTipsDate(false);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/old-disk-revives-an-expired-tip.md")
+    void norIfTheJournalistWhoDeletedItHasLeft() throws Exception {
+        restoreADiskAfterADeletedTipsDate(true);
+    }
+
+    private void restoreADiskAfterADeletedTipsDate(boolean deleterLeaves) throws Exception {
+        JournalistStore ben = newsroom.hire("Ben");
+        newsroom.send(source, "tip");
+        newsroom.awaitCaughtUp();
+        newsroom.stop(3);
+        Disks.copy(newsroom.disk(3), root.resolve("snapshot"));
+        newsroom.start(3);
+        newsroom.awaitCaughtUp();
+        newsroom.sync(ada);
+        ada.inbox().onListed(ada.inbox().threads());
+        assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+        if (deleterLeaves) {
+            newsroom.admin.removeJournalist("Ada");
+            newsroom.publish();
+        }
+        moveTo(45);
+        Polling.await("the tombstones to go", () -> {
+            moveTo(45);
+            return newsroom.recordsAt(1, NewsroomRecord.Kind.DELETION).isEmpty()
+                    && newsroom.recordsAt(2, NewsroomRecord.Kind.DELETION).isEmpty();
+        });
+
+        newsroom.stop(3);
+        Disks.wipe(newsroom.disk(3));
+        Disks.copy(root.resolve("snapshot"), newsroom.disk(3));
+        newsroom.start(3);
+        newsroom.awaitCaughtUp();
+        assertThat(newsroom.itemsAt(3)).isEmpty();
+        newsroom.sync(ben);
+
+        assertThat(FakeNewsroom.texts(ben)).isEmpty();
     }
 
     @Test
