@@ -1,7 +1,7 @@
 # A thread that a newcomer deletes keeps its earlier letters on the hosts
 
     Findings: new
-    Status: no fix is possible
+    Status: open
     Test: DeskSafetyTest
 
 A journalist who joined in the middle of a thread deletes it. The letters from before they joined stay on the hosts until they expire, or until a colleague who has them deletes the thread too.
@@ -25,8 +25,9 @@ A newcomer who sees only "did you get it?" may take the thread for junk, while t
 **Why no fix seems possible.** The test asks that nobody fetch "I am Jane" after the newcomer's deletion. No journalist has been shown that tip. T27 says that a deletion never erases a message that the journalist was not shown,
 and T1 that it reaches the desk that its receipt names. So no program can keep T27 and pass the test, whatever the tokens. Of the two, a tip that is lost is worse than one that waits, encrypted, for its reader.
 
-**The second reader agrees.** The test's tip was sealed before the newcomer was hired, so its receipt names only the colleague, and the test deletes before that colleague has fetched. Any program that passes it erases a confirmed tip that nobody has read.
-A narrower cure is possible, in which the colleague's desk passes the deletion on by itself for letters that its journalist has already been shown. It would spare one click, and leave this case as it is.
+**One second reader agrees, for the test.** The test's tip was sealed before the newcomer was hired, so its receipt names only the colleague, and the test deletes before that colleague has fetched. Any program that passes it erases a confirmed tip that nobody has read.
+A narrower cure is possible, in which the colleague's desk passes the deletion on by itself for letters that its journalist has already been shown. It would leave this case as it is.
+Another second reader holds that the bug is open until that is built, for shown tips and for the earlier replies, since the argument covers only a tip that nobody has been shown. That view stands.
 
 **Other options that lost.**
 
