@@ -72,3 +72,56 @@ Not modelled: chunks, expiry, floors, founding, the copying from former holders,
 | Four warnings outlasted their causes | Each follows the present state |
 
 One liar and one restart can still give a false warning. To the restarted host, a donor that lies about serving looks exactly like the second old disk of a real loss.
+
+## The store's search
+
+**The target of 20,000 seeds is not met.** 6,000 seeds from 300,001 ran on the final engine, and none failed. 7,000 ran on earlier versions of it: 28 failed, each on a warning that outlasted its cause.
+A seed takes a quarter of a core-second, most of it in SQLite.
+
+Ten faults were planted, one at a time, and the seeds run from 1:
+
+| planted fault | first seed that fails | rule |
+| --- | --- | --- |
+| One serving host confirms | 11 | `WARNED` |
+| Hosts that are catching up confirm | 2 | `CONVERGES` |
+| A used disk is trusted at the start | 3 | `QUORUM` |
+| One donor is enough | 43 | `QUORUM` |
+| An empty disk is a donor | 77 | `QUORUM` |
+| Only a serving host is a donor | 2 | `REOPENS` |
+| `unbroken_since` never moves | 77 | `WARNED` |
+| No range ever differs | 1 | `QUORUM` |
+| Deleted rows are not overwritten | 1 | `ERASED` |
+| Two answers need not name each other's runs | **none of 1,021** | |
+
+The last takes a replaced host that hears nothing, beside one that has missed a write. One written story now catches it. The drawn ones should learn to.
+
+## What it costs: how often a source can write, and a desk can read
+
+Simulated. Seeds 1 to 400 of `lab newsroom`, without those that have a hostile host, at 179b17f6 and on the store. They draw the same steps, though a host that was removed is now replaced.
+Each tip and each check that began between the set-up and the end of the faults is counted by what its person was told. These stories have up to three faults at once, so the shares are not those of real use.
+
+| | three hosts (151 stories), old | new | two hosts (167), old | new |
+| --- | --- | --- | --- | --- |
+| tips | 848 | 846 | 936 | 935 |
+| confirmed | 82% | 73% | 59% | 58% |
+| sent, not confirmed | 7% | 5% | 24% | 3% |
+| **not sent** | **12%** | **23%** | **17%** | **39%** |
+| checks | 1,102 | 1,119 | 1,241 | 1,253 |
+| whole | 54% | 50% | 57% | 57% |
+| "there may be more" | 30% | 25% | 21% | 3% |
+| **failed** | **16%** | **25%** | **21%** | **41%** |
+
+So a source fails about twice as often. The causes were not counted apart. By reading, they are that one host's answer is no longer believed, and that two empty disks close a newsroom until a person acts,
+which these stories' administrator seldom does before the end. The old default was two hosts, and the new is three: between those, tips that are confirmed go from 59% to 73%, and those not sent from 17% to 23%.
+
+## Speed
+
+**5,000 messages a second on three real hosts has not been shown.** One run of three hosts and sixteen writers in one process, without routers, on three cores of a machine whose load was 120, and whose disk took 5 ms to sync:
+
+| each write | confirmed a second |
+| --- | --- |
+| 50 records of 1 kB | 968 and 1,636 records |
+| one record of 50 kB | 60 records, or 3 MB |
+| one record of 1 kB | 77 records |
+
+Those figures say little but that batching matters. By reading, a commit takes several syncs: the rollback journal's, the file's, the scrubber's, and one more if it deletes. Measure on a quiet machine before changing that.

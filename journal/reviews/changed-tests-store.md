@@ -33,3 +33,16 @@ The seeds draw the same steps, but for two more lies. `ChangeHosts` replaces a h
 | `abandonDoesNotDropAHostThatAnswersWithTheLastCopyOfATip` | Asserts that the tip is read in the end, not that `publish` refuses | The replaced host is copied from |
 | `publishingIsNotHeldUpByHostsThatHaveLostAnEarlierRemoval`, `twoEmptyHostsCannotSayThatAJournalistIsNotReady`, `anAdministratorIsNotToldThatHostsWithFullDisksCannotBeReached` | Other host numbers and sentences | |
 | The two seeds of `two-stories-fail-the-search` | No longer expected to fail | |
+
+## How often the new excuses apply
+
+In seeds 1 to 1,000, before the last changes to the judge:
+
+| counted apart | times |
+| --- | --- |
+| A hostile host was replaced before the final checks | 73 seeds |
+| A hostile host spoilt the founding. That excuses every later false warning of a loss in the seed | 10 seeds |
+| Lost disks had closed the newsroom. Besides the old sentences, that excuses "Too few hosts have caught up" and "have no list" | 44 failures |
+| The administrator had to accept a loss in the end | 110 seeds |
+
+Judging a source's warning from the founding is not counted.

@@ -45,6 +45,23 @@ class StoreSearchTest {
                 .isSubsetOf(checked);
     }
 
+    /** Drawn stories hardly ever come to this, and without it nothing shows that two answers must name each other's runs. */
+    @Test
+    void aReplacedHostThatStillServesMakesNoReadWithOneThatHasMissedAWrite() throws Exception {
+        Step.Wait settle = new Step.Wait(60_000);
+        List<Step> steps = List.of(
+                new Step.CutHost(0, ~0),
+                new Step.Replace(0, false, false),
+                settle,
+                new Step.CutHost(1, ~0),
+                new Step.CutClient(0, 0b11),
+                new Step.Write(0, 1),
+                settle);
+        Log log = StoryRun.run(1, steps);
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.lines()).anyMatch(line -> line.endsWith("has written [0]: CONFIRMED"));
+    }
+
     @Test
     void aSeedGivesTheSameHistoryEveryTime() throws Exception {
         for (int i = 1; i <= 5; i++) {
