@@ -42,6 +42,18 @@ None of these was built. Each fell to an argument, which is given so that it can
   With hosts, mail of different runs is ordered by the network's time, so it can be swapped if that goes back across a restart. Within a stream it cannot.
 - **That a refusal needs taking back like any failure.** A flood at a full mailbox would have left a tombstone for each message.
 - **That a file which is refused can be deleted afterwards.** That was the first cure for [a refused `open`](../bugs/refused-open-leaves-a-mailbox.md). Now the tunnels come first, and the files after.
+- **That a reader could fetch its pages from the hosts each time.** Five of six fault plans broke: every page came three times, reads held up writes on the one stream, and one slow call closed the mailbox.
+  Now the oldest records stay in memory, reads and long writes have their own streams, and only a probe closes a mailbox.
+- **That a failed batch can be taken back with tombstones.** A second reader showed twice that one could erase the message which a later run had confirmed a resend by. A parcel is now only made void, which *kept* outranks.
+  The same reader found that a silent host could bring back read mail, that a move to hosts which knew the mailbox never ended, and that two replacements at once closed the group.
+
+## Measured
+
+| what | result |
+| --- | --- |
+| The six plans that broke R30, seed 43002, before the second reader's fixes | `storm`, `half`, `clocks` and `dead-bootstrap` kept every rule. `nat` kept R30, and broke R14 once, with 150 kB to a mailbox. [`surge` broke six rules, R30 among them](../bugs/hosted-mailbox-in-a-surge.md) |
+| `verify/powercut/mailboxes 3 120`, without its control | Of 2,034 messages confirmed as `stored` and 5,016 as `held`, none was lost, doubled or damaged |
+| Messages of 200 bytes a second; the target is 5,000 on three machines | 3,502 with hosts and 8,264 with one copy, in one run of the first design, with all 14 routers on three busy cores |
 
 ## What it does not do
 

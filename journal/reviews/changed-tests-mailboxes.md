@@ -19,9 +19,9 @@ A frozen process was a count of readings of the clock, and is now a hook on the 
 | `aFlippedBitInTheIndex…` | Two indexes. It no longer requires 100 cases to be mended | The store's check at the start refuses a file whose index is wrong, and the file must be left as it is. The old one mended it and stayed online; now that takes `salvage` |
 | `anIndexThatIsDamagedAfterTheReading…` | The ack must fail as damage, and the other messages must be in the file | The same |
 | `aFalseRecordOfAnUnconfirmedBatchDeletesNoMail` | The four old cases run against the conversion. The new record is refused by its checksum | |
-| `aLateMessageThatCannotBeDeletedAtOnce…` | It no longer asserts that other mail is refused meanwhile | That kept a key from confirming a message that might go. Such a key is now never believed, which it asserts |
+| `aLateMessageThatCannotBeDeletedAtOnce…` | It no longer asserts that other mail is refused meanwhile. On hosts, its fault cuts voids as well as tombstones, since an undo now writes only voids | That kept a key from confirming a message that might go. Such a key is now never believed, which it asserts |
 | `aTornCopyBesideTheOriginalWitnessIsNoticedOnce` | One tear, which is refused and then salvaged | A key is no longer in a table apart from its message |
-| `aCopyOfARunningMailboxConfirmsNothingThatItLacks`, `…HasTheMailFromBeforeItBegan` | Torn at every page, and salvaged if refused. The second was expected to fail | |
+| `aCopyOfARunningMailboxConfirmsNothingThatItLacks`, `…HasTheMailFromBeforeItBegan` | Torn at every page, and salvaged if refused. The second was expected to fail. The first no longer asserts the order of its three messages, which are of different streams | A salvage does not keep the order between streams: what it gave up comes last when it is sent again |
 | `aMailboxThatWasFoundDamagedStaysOffline…` | The message is given up with `salvage`, and not with SQL | |
 | `aBackupCanReplaceADamagedFileWhileTheRouterRuns` | It no longer grows the damaged file first, and waits for the mailbox to close, not for its descriptor | The store writes nothing to a file that it has found damaged at its start |
 | `aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline`, `aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead` | On hosts. Both were expected to fail | With one copy the first cannot pass. For the second see `aMailboxThatIsSlowToLoadTellsItsSendersSo` |
@@ -36,4 +36,5 @@ are in `OldMailTest`, on files that those programs really made.
 ## The checkers
 
 [The router's](../../verify/promises/README.md#what-has-changed-since-557cbaf4) lists its changed rules. Its hosts are relays that it had already, so no draw changes, but one: a host keeps its disk if another has lost its own and does not serve yet.
+A run now also waits, within the same 60 s, until confirmed mail has been read (`all_read`). A second reader has checked that.
 The audit and the siege use `one_copy`, and no rule of theirs has changed.

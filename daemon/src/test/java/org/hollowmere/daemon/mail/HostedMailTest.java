@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -41,6 +42,7 @@ import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
 import org.junit.jupiter.api.AfterEach;
@@ -110,10 +112,12 @@ class HostedMailTest extends MailStories {
         };
     }
 
+    /** A batch is taken back by voids, whose version is 1. */
     @Override
     void setErasingFails(boolean fails) {
         network.tap = (from, _, request) -> {
-            if (fails && from.equals(caller) && isErasure(request)) throw new IOException("cut");
+            if (fails && from.equals(caller) && writes(request, it -> it.isTombstone() || it.version() == 1))
+                throw new IOException("cut");
         };
     }
 
@@ -381,7 +385,7 @@ class HostedMailTest extends MailStories {
         }
     }
 
-    /** Its router was killed while it took back a batch, and only one host has the tombstone. */
+    /** Its router was killed while it took back a batch, and only one host has the void. */
     @Test
     void aResendIsNotConfirmedByAMessageThatIsBeingTakenBack() throws Exception {
         freezeDuringTheNextWrite();
@@ -398,6 +402,24 @@ class HostedMailTest extends MailStories {
 
         cutOff(-1);
         awaitSameRecords();
+        reopen();
+
+        assertThat(texts()).hasSize(1);
+    }
+
+    @Test
+    void aRouterThatComesBackDoesNotTakeBackWhatItsSuccessorReliesOn() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        awaitSameRecords();
+        try (var successor = new MailStore(open())) {
+            assertThat(successor.store(List.of(keyed(1, "sent again")), start + MINUTE, _ -> {}))
+                    .containsExactly(SAFE);
+            assertThat(Mail.texts(successor)).hasSize(1);
+            successor.remove(Map.of(), 0, start + MINUTE);
+        }
+
+        store.retractUnconfirmed();
         reopen();
 
         assertThat(texts()).hasSize(1);
@@ -499,12 +521,11 @@ class HostedMailTest extends MailStories {
                         == 1);
     }
 
-    private boolean isErasure(byte[] request) throws IOException {
+    private boolean writes(byte[] request, Predicate<Entry> kind) throws IOException {
         try {
             return parse(request) instanceof Request.Put put
-                    && new MailFormat(firstHosts.group())
-                            .verify(put.records().getFirst())
-                            .isTombstone();
+                    && kind.test(new MailFormat(firstHosts.group())
+                            .verify(put.records().getFirst()));
         } catch (Malformed e) {
             throw new IOException(e);
         }

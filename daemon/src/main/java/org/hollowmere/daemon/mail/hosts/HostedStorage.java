@@ -1,5 +1,8 @@
 package org.hollowmere.daemon.mail.hosts;
 
+import static org.hollowmere.daemon.mail.hosts.MailFormat.KEPT;
+import static org.hollowmere.daemon.mail.hosts.MailFormat.VOID;
+
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,11 +47,6 @@ import org.hollowmere.store.rpc.RpcTransport;
 public final class HostedStorage implements Storage {
     /** With the time that a router takes to start, a closed group is known within the 45 s of promise 4. */
     private static final int RETRIES_OF_PATIENCE = 25;
-
-    /** The versions of a parcel after its first: its writer is taking it back, or another run relies on it. */
-    private static final long VOID = 1;
-
-    private static final long KEPT = 2;
 
     private static final int SHORT_BYTES = 32 << 10;
     private static final byte[] NO_CREDENTIAL = {};
@@ -206,14 +204,15 @@ public final class HostedStorage implements Storage {
         for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
-    /** A tombstone that reached one host would outrank all that a later run can write, so it follows a confirmed void. */
+    /** A parcel gets no tombstone, which would outrank another run's keeping it. A floor erases the void in the end. */
     @Override
     public void retract(List<Name> names) throws StorageFailure {
         put(names.stream()
-                .filter(name -> name.section() == Section.PARCELS)
-                .map(name -> sealer.seal(new Item(name, VOID, new byte[0])))
+                .map(name -> name.section() == Section.PARCELS
+                        ? sealer.seal(new Item(name, VOID, new byte[0]))
+                        : unsealed(RecordType.TOMBSTONE, name))
                 .toList());
-        erase(names);
+        for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
     @Override

@@ -28,6 +28,11 @@ import org.hollowmere.store.wire.Suite;
  * a key of the mailbox's. That key is derived from the mailbox's secret and the group, and says nothing of its address.
  */
 public final class MailFormat implements Format {
+    /** The versions of a parcel after its first: its writer has taken it back, or another run relies on it. */
+    static final long VOID = 1;
+
+    static final long KEPT = 2;
+
     /** The {@link Entry#kind}s. */
     enum RecordType {
         SEALED,
@@ -130,7 +135,7 @@ public final class MailFormat implements Format {
         this.group = group;
     }
 
-    /** What a tenant's unread mail is charged to, or else its keys, notes and tombstones. */
+    /** What a tenant's unread mail is charged to, or else its keys, notes, voids and tombstones. */
     static Tag account(byte[] tenant, boolean isMail) {
         return new Tag(Suite.hash(isMail ? "mail account" : "mail upkeep account", tenant));
     }
@@ -182,8 +187,8 @@ public final class MailFormat implements Format {
         byte[] owner = ownerOf(chain);
         Tag box = boxOf(owner, name.section(), type);
         Tag ofIds = boxOf(owner, name.section(), RecordType.SEALED);
-        Tag account =
-                account(Grant.of(chain, 0).tenant(), type == RecordType.SEALED && name.section() == Section.PARCELS);
+        boolean isMail = type == RecordType.SEALED && name.section() == Section.PARCELS && version != VOID;
+        Tag account = account(Grant.of(chain, 0).tenant(), isMail);
         boolean isFloor = type == RecordType.FLOOR || type == RecordType.FLOOR_OF_TOMBSTONES;
         RecordId id = isFloor ? new RecordId(Suite.hash("mail floor", box.reveal())) : idOf(ofIds, name.position());
         var entry = new Entry(
