@@ -53,7 +53,8 @@ None of these was built. Each fell to an argument, which is given so that it can
 | --- | --- |
 | The six plans that broke R30, seed 43002, before the second reader's fixes | `storm`, `half`, `clocks` and `dead-bootstrap` kept every rule. `nat` kept R30, and broke R14 once, with 150 kB to a mailbox. [`surge` broke six rules, R30 among them](../bugs/hosted-mailbox-in-a-surge.md) |
 | `verify/powercut/mailboxes 3 120`, without its control | Of 2,034 messages confirmed as `stored` and 5,016 as `held`, none was lost, doubled or damaged |
-| Messages of 200 bytes a second; the target is 5,000 on three machines | 3,502 with hosts and 8,264 with one copy, in one run of the first design, with all 14 routers on three busy cores |
+| Messages of 200 bytes a second; the target is 5,000 on three machines | 3,502 with hosts and 8,264 with one copy, in one run of the first design, with all 14 routers on three busy cores. The later design gave 248 and then 1,470 with hosts, in two runs of 9 s on cold routers. Whether the design or the machine's load made the difference is not known |
+| A receipt, on lines of 50 ms; the target is one round trip and one commit more than a direct one | Direct: 0.94 s (median of 14). Stored, behind another message of its stream: 2.27 s (669), which is about 2.4 round trips. Stored alone: 1.70 s (one) |
 
 ## What it does not do
 
