@@ -41,6 +41,11 @@ class NewsroomSearchTest {
     }
 
     @Test
+    void aHostThatOnceFailedToEraseExpiredMailTriesAgain() throws Exception {
+        assertThat(StoryRun.run(RandomStory.draw(20_169)).findings()).isEmpty();
+    }
+
+    @Test
     void aSeedGivesTheSameHistoryEveryTime() throws Exception {
         for (int i = 1; i <= 5; i++) {
             Story story = RandomStory.draw(Seeds.of(i));

@@ -140,7 +140,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         if (hasChanged.getAndSet(false)) unfetched = policy.unfetched().count(store);
         status = Optional.of(describe(health.percentFull(), today));
         var grounds = new Grounds(today.earliest(), health.state(), unfetched, health.percentFull());
-        if (grounds.equals(swept)) return;
+        if (grounds.equals(swept) && !sweepFailed) return;
         sweepFailed = true;
         store.expire();
         sweepFailed = false;
