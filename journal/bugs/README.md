@@ -4,55 +4,37 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [`adopt` drops a spare's new host or retention that stayed unpublished for years](adopt-drops-long-unpublished-changes.md)
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
-- [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](duplicated-host-noticed-late.md)
 - [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
-- [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [In a surge, a mailbox with hosts is read too slowly, and says that its hosts are away](hosted-mailbox-in-a-surge.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
-- [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
-- [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
+- [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
-- [A removal that is published late can hide a loss on a host that a spare folder added](late-published-removal-hides-a-loss.md)
 - [A router whose round trips take over 2.4 s cannot join](line-too-slow-to-join.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
-- [A desk is not warned when a tip is lost that a removed host had confirmed unawares](loss-beside-a-removed-host.md)
-- [A reader who looks like a newcomer is not warned of mail that two hosts have lost](loss-with-no-earlier-checkpoint.md)
-- [A mailbox on a lost or old disk loses confirmed mail](mailbox-one-copy.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
+- [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
-- [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
-- [A PDF whose font is not embedded can lose letters without a word](substitute-font-loses-letters.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
 - [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
-- [Two stories fail the newsroom's search](two-stories-fail-the-search.md)
-- [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
-- [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
-- [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
-- [A spare folder's roster that an earlier program signed can undo a removal of version 2](version-2-forks-unseen.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
 
 ## No fix is possible
 
-- [A desk is warned of a loss when one host is replaced and one then gets a new disk](false-warning-after-removal-and-new-disk.md)
 - [Hosts that know none of the present hosts are believed until one of those reaches them](host-cannot-know-its-successors.md)
 - [A flood from many addresses has a mailbox's keyed messages refused while it lasts](key-flood-from-many-addresses.md)
 - [Promise 4 cannot be kept with under three relays, or with no live address](no-route-at-all.md)
-- [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
-- [A host with an old disk can release a held-back tip to a removed journalist](provisional-tip-released.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
 
 ## Not a bug
@@ -70,6 +52,7 @@ Written by `scripts/journal-index`.
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
 - [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
 - [`adopt` said nothing when it kept a removed host, or left out an added one](adopt-drops-hosts.md)
+- [`adopt` drops a spare's new host or retention that stayed unpublished for years](adopt-drops-long-unpublished-changes.md)
 - [`adopt` brought back a host that version 2 had added and removed, and it counted](adopt-forgets-to-doubt.md)
 - [`adopt` kept a removed journalist who had been given a new desk](adopt-misses-a-new-desk.md)
 - [`adopt` signed a roster that `publish` refused for good](adopt-removes-hosts-at-once.md)
@@ -78,6 +61,7 @@ Written by `scripts/journal-index`.
 - [`adopt` could sign a retention that neither folder had](adopt-wrong-retention.md)
 - [A `.b32.i2p` name was not found while its owner was online](alias-denied.md)
 - [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
+- [Every user of the machine could use SOCKS and SAM](any-user-could-use-the-proxy.md)
 - [The audit blamed a router for the time in which it was frozen](audit-counts-frozen-time.md)
 - [The author of a reply did not keep its files, and was told that the hosts had them](author-lacks-own-files.md)
 - [`tip send` under `timeout` in a script stopped without a word](background-send-stops-unasked.md)
@@ -92,6 +76,7 @@ Written by `scripts/journal-index`.
 - [A bad sector in a partial download kept its files from ever arriving](bad-sector-stops-a-download.md)
 - [On Linux, a router took its line for nearly four times as wide](batches-reorder-trains.md)
 - [Two applications that both pipelined deadlocked](blocked-acks.md)
+- [The guide's browser command let a site go round the proxy](browser-went-round-the-proxy.md)
 - [One address could stop all cells on a link of its choice](builds-starve-a-link.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
@@ -103,11 +88,13 @@ Written by `scripts/journal-index`.
 - [One machine could see a source start, and then its call to the newsroom](card-in-a-second-role.md)
 - [Contact cards saw every restart, and an outage showed a router to most relays](cards-and-new-guards-see-restarts.md)
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
+- [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
 - [The checker dated a pause from before the router had stopped](checker-dates-a-pause-early.md)
 - [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
 - [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
 - [A file that was called cleaned still named the source](cleaned-file-names-source.md)
 - [A cleaned PDF arrived without some of its letters, and nobody was told](cleaned-pdf-loses-letters.md)
+- [A cleaned video kept its location](cleaned-video-keeps-place.md)
 - [Cleaning changed a document's words, and dropped pages](cleaning-changes-content.md)
 - [Cleaning a PDF made a name in white letters readable](cleaning-shows-white-letters.md)
 - [When the whole network's time goes back, an address is lost for a minute](clocks-go-back.md)
@@ -131,6 +118,7 @@ Written by `scripts/journal-index`.
 - [Datagrams did not arrive in order](datagram-order.md)
 - [Datagrams did not reach a restarted destination for 52 s](datagrams-miss-a-restarted-peer.md)
 - [A renewal under a date far ahead hid stored mail from its source](date-ahead-forgets-retention.md)
+- [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
 - [A source who deleted replies had a new tip shown before an older reply](deleted-replies-disorder-tips.md)
 - [Deleting a reply made an older tip look like the last word](deleted-reply-hides-an-answer.md)
@@ -156,11 +144,14 @@ Written by `scripts/journal-index`.
 - [Changes that `adopt` had dropped could take effect at any later time](dropped-roster-returns.md)
 - [Two routers with the same keys could forget each other](duplicate-keys-tie.md)
 - [A host whose key ran on two machines lost confirmed tips, and no desk was warned](duplicated-host-loses-tips.md)
+- [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](duplicated-host-noticed-late.md)
 - [A desk restored from a backup made before its first check was not warned of lost mail](early-backup-hides-loss.md)
 - [A network time in 1970 put a floodfill into an endless loop](early-time-loop.md)
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
+- [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
 - [A mailbox that started empty in place of a lost file did not tell its reader](empty-mailbox-tells-nobody.md)
 - [An ended stream answered ahead of all others](ended-stream-flood.md)
+- [A file's ending decided whether it was cleaned, and was sent as part of its name](ending-decides-cleaning.md)
 - [An endpoint dropped reserved datagrams for a recipient that worked](endpoint-drops-reserved-datagrams.md)
 - [Enter on a checkbox erased a reply, or sent an unfinished message](enter-presses-first-button.md)
 - [The epoch missed losses, invented others, and obeyed one host](epoch.md)
@@ -182,6 +173,7 @@ Written by `scripts/journal-index`.
 - [`not_found` for an address that was online](false-not-found.md)
 - [A page said "Sent" for a message that was not sent, and lost a reply's text](false-sent.md)
 - [A desk was warned of a loss after disks and hosts were replaced one at a time](false-warning-after-new-host.md)
+- [A desk is warned of a loss when one host is replaced and one then gets a new disk](false-warning-after-removal-and-new-disk.md)
 - [A desk was warned of a loss when one host was replaced and one then restarted](false-warning-after-removal-and-restart.md)
 - [Sources were warned of a loss when hosts had restarted one at a time, or not at all](false-warning-to-sources.md)
 - [Duplicated hosts confirmed the removal of a journalist, who could then read new tips](fenced-host-confirms-a-removal.md)
@@ -191,6 +183,7 @@ Written by `scripts/journal-index`.
 - [Some of a router's destinations got eight tunnels, and others none](first-tunnels-lost-priority.md)
 - [Some earlier fixes had no test](fixes-without-tests.md)
 - [`--client` turned client-only mode off](flag-given-twice.md)
+- [A flood made a hidden address draw more middle hops](flood-draws-middle-hops.md)
 - [A flood from many addresses could end streams that pause](flood-ends-paused-streams.md)
 - [A flood of new streams failed other people's first messages](flood-of-new-streams.md)
 - [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
@@ -235,6 +228,7 @@ Written by `scripts/journal-index`.
 - [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)
 - [Interrupting one thread closed the Java client for all](interrupt-closes-client.md)
 - [An interrupt left copies of deleted records in a journal](interrupt-stops-erasure.md)
+- [A client with only IPv6 was ready, and could not send](ipv6-client-false-ready.md)
 - [Deleted rows stayed on the disk if the database was a symbolic link](journal-of-a-linked-file.md)
 - [One junk letter stopped every desk for minutes](junk-stalls-desks.md)
 - [A kept reply was dropped in silence](kept-reply-dropped.md)
@@ -245,6 +239,8 @@ Written by `scripts/journal-index`.
 - [A kill right after a salvage left the old database in free blocks](kill-leaves-replaced-database.md)
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
+- [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
+- [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
 - [Under a lasting overload, messages timed out and were not refused](lasting-overload.md)
 - [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
 - [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
@@ -253,6 +249,7 @@ Written by `scripts/journal-index`.
 - [Three liars that answered last kept the time in doubt](late-liars-renew-the-doubt.md)
 - [A line that came up just after a start showed the router to many relays](late-line-shows-a-start.md)
 - [One contact card could still put a floodfill into a source's table](late-marks.md)
+- [A removal that is published late can hide a loss on a host that a spare folder added](late-published-removal-hides-a-loss.md)
 - [A thread that was starred after the question was erased](late-star.md)
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
@@ -260,13 +257,16 @@ Written by `scripts/journal-index`.
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
 - [Honest applications, within every limit, exhausted the router's heap](local-buffers.md)
 - [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](locale.md)
+- [`localhost` meant only 127.0.0.1, and SAM refused good clients](localhost-was-only-ipv4.md)
 - [A short lock on the mail file ended a reader that was connecting](locked-mail-ends-its-reader.md)
 - [A host whose disk named only itself was believed at once, and yet said that it had not caught up](lone-host.md)
 - [A stream with much to send timed out while new ones got through](long-message-lags-new-streams.md)
 - [Shorter messages could keep a long one waiting until it was refused](long-message-passed-for-ever.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
 - [A peer could use up a destination's lookups](lookups-used-up.md)
+- [A desk is not warned when a tip is lost that a removed host had confirmed unawares](loss-beside-a-removed-host.md)
 - [A disk that was lost between two receipts could lose a tip with no warning](loss-between-receipts.md)
+- [A reader who looks like a newcomer is not warned of mail that two hosts have lost](loss-with-no-earlier-checkpoint.md)
 - [Lost files, and a source's full disk, were blamed on the hosts being down](lost-files-misreported.md)
 - [A site whose key file was missing silently got a new address](lost-key-new-address.md)
 - [One lost packet ended a busy tunnel](lost-lease-ends-tunnel.md)
@@ -275,6 +275,7 @@ Written by `scripts/journal-index`.
 - [A wrong wall clock made a mailbox store a key twice](mailbox-key-clock.md)
 - [An `ack` under a reused label could delete another stream's mail](mailbox-label-reused.md)
 - [A mailbox lost its place at a restart](mailbox-loses-its-place.md)
+- [A mailbox on a lost or old disk loses confirmed mail](mailbox-one-copy.md)
 - [A mailbox that was taking mail refused its reader](mailbox-opens-late.md)
 - [After one failed read, a mailbox showed its reader nothing for minutes](mailbox-silent-after-failed-read.md)
 - [A mailbox wrote onto a damaged page, and a damaged key let a message in twice](mailbox-writes-on-damage.md)
@@ -310,6 +311,7 @@ Written by `scripts/journal-index`.
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
 - [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
+- [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)
 - [A host that began alone was believed with an empty disk](only-host-with-empty-disk.md)
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
@@ -317,11 +319,14 @@ Written by `scripts/journal-index`.
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
 - [`newsroom page` printed an invitation to removed hosts](page-with-old-invitation.md)
+- [The pages left people stuck, or told them the wrong thing](pages-left-people-stuck.md)
 - [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
 - [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
 - [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
 - [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)
+- [Input as people paste and save it was refused, without the cause](pasted-input-refused.md)
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
+- [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
 - [A flood could end some streams before they could pay](places-taken-without-notice.md)
@@ -329,6 +334,7 @@ Written by `scripts/journal-index`.
 - [Mail was erased before its printed copy was on the disk](printed-mail-not-synced.md)
 - [A router answered a private address](private-address-answered.md)
 - [A new network promoted too many floodfills](promotion-draws-twice.md)
+- [A host with an old disk can release a held-back tip to a removed journalist](provisional-tip-released.md)
 - [`publish` failed just after an only host had restarted, and advised `--abandon`](publish-fails-after-only-host-restarts.md)
 - [`publish` gave a removal to hosts that could not vouch for their roster](publish-through-stale-hosts.md)
 - [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](publish.md)
@@ -343,6 +349,7 @@ Written by `scripts/journal-index`.
 - [`desk recover` did not retry what an earlier version had passed over](recover-skips-earlier-items.md)
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
+- [A refused `open` left a mailbox that kept a working one offline](refused-open-leaves-a-mailbox.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
 - [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
 - [A page wiped typed text by reloading itself after a pause of its program](reload-wipes-typed-text.md)
@@ -352,8 +359,11 @@ Written by `scripts/journal-index`.
 - [A removed host said so up to a minute after it had heard](removed-host-warns-late.md)
 - [Hosts that were all dropped at once went on confirming tips](removed-hosts-never-told.md)
 - [Tips were sealed to a journalist whose removal had been published](removed-journalist.md)
+- [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
 - [After a renewal, earlier programs said that someone may be posing as the newsroom](renewal-taken-for-forgery.md)
 - [A desk could not always tell a repeated tip from one that was meant twice](repeat-cannot-be-told.md)
+- [A repeated click erased a second reply](repeated-click-erases-a-second-reply.md)
+- [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
 - [A replayed link initiation delivered frames twice](replayed-refused-zero-rtt.md)
 - [A reply did not always bear its request's id](reply-changes-the-id.md)
 - [`tip replies --to` saved two files under one name](reply-files-share-a-name.md)
@@ -365,6 +375,7 @@ Written by `scripts/journal-index`.
 - [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
 - [A tip that was sent again after a kill did not become the last word](resumed-tip-not-last-word.md)
 - [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
+- [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
 - [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
 - [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](salvaged-file-never-copied.md)
@@ -373,11 +384,13 @@ Written by `scripts/journal-index`.
 - [A SAM client that was run again was refused, since its old session still had the place](sam-closing-session-holds-place.md)
 - [Thousands of SAM connections can fill a router's heap](sam-connections-fill-the-heap.md)
 - [SAM called a name unknown when the lookup had only failed](sam-denies-on-timeout.md)
+- [SAM said OK to access control, and then served anyone](sam-ignored-access-control.md)
 - [A SAM datagram session with an IPv6 host stopped the router](sam-ipv6-host.md)
 - [A SAM client that was run again destroyed what its last run had written](sam-session-cuts-its-predecessor.md)
 - [A mailbox stayed offline if its backup had the size of the damaged file](same-size-backup-stays-offline.md)
 - [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
 - [A second browser or profile made an upload fail](second-browser-fails-upload.md)
+- [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
 - [A second tab made an upload fail](second-tab-fails-upload.md)
 - [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
 - [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](send-outlasts-its-limit.md)
@@ -421,6 +434,7 @@ Written by `scripts/journal-index`.
 - [A stand-in could be the far end of an open tunnel](stand-in-as-far-end.md)
 - [Simulated routers found stamps twice as fast as real ones](stand-in-stamps-too-easy.md)
 - [A floodfill, or a failed line, made an unlisted router dial strangers](stand-ins-unmask.md)
+- [A source's program called the newsroom as soon as it had started](start-dates-the-tip.md)
 - [A host that copied a roster while it started went on waiting for a removed host](starting-host-misses-a-roster.md)
 - [Reading a router's status changed what it did](status-changes-the-run.md)
 - [A draft that was typed without a pause was not kept](steady-typing-unsaved.md)
@@ -432,6 +446,7 @@ Written by `scripts/journal-index`.
 - [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
 - [Three applications that do not read keep long messages from the others](stuck-readers-block-long-messages.md)
 - [A stream stayed stuck for 52 s after many relays died](stuck-stream.md)
+- [A PDF whose font is not embedded can lose letters without a word](substitute-font-loses-letters.md)
 - [The bounds added up to more than the heap](sum-of-bounds.md)
 - [The start of a surge could delay conversations](surge-onset-delays.md)
 - [A surge made a destination refuse its ordinary messages](surge-refuses-ordinary-streams.md)
@@ -448,22 +463,29 @@ Written by `scripts/journal-index`.
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)
+- [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
 - [`desk read` overwrote the only copy of a source's earlier messages](transcript-overwritten.md)
 - [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
 - [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
 - [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
+- [Two stories fail the newsroom's search](two-stories-fail-the-search.md)
 - [A send that was never accepted was answered with `timeout`](unaccepted-send-timed-out.md)
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
 - [A tip without a receipt was shown after the next one](unconfirmed-tip-shown-last.md)
 - [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
+- [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
+- [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
 - [`desk delete` erased a tip that nobody had seen](unseen-tip-deleted.md)
+- [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)
 - [A spare folder that had outnumbered a removal under version 2 brought a first host back](version-2-first-host-outnumbered.md)
+- [A spare folder's roster that an earlier program signed can undo a removal of version 2](version-2-forks-unseen.md)
 - [A spare folder that had outnumbered a removal under version 2 brought the journalist back](version-2-hirings-unlisted.md)
 - [A lower roster of a spare folder brought back a host that version 2 had removed](version-2-lower-spare-adds-host.md)
 - [After the whole network's time has gone back, a restart is slow](versions-ahead-of-the-clock.md)
+- [A visitor's router behaved as a server](visitor-was-no-client.md)
 - [A suspend of the machine excused failures that had nothing to do with it](void-run-hides-failures.md)
 - [One application's requests could fill its router's heap](waiting-requests-fill-the-heap.md)
 - [A laptop that woke took far ends for guards](waking-laptop-dials-far-ends.md)

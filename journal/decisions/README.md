@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
+- [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
 - [Cell sizes](cell-sizes.md)
 - [Lines that change](changing-lines.md)
 - [Congestion control above the links](congestion-control.md)
@@ -28,6 +29,7 @@ Written by `scripts/journal-index`.
 - [Paying for dials to strangers](link-postage.md)
 - [How a link repairs losses, backs off and gives up](link-repair-and-congestion.md)
 - [Mailboxes under real power loss](mailbox-power-loss.md)
+- [Mailboxes on the store](mailboxes-on-the-store.md)
 - [What a floodfill may tell one router](marking-by-floodfills.md)
 - [A line that narrows, and relays that step aside](narrow-lines.md)
 - [A network that started as two](netdb-cold-start.md)
@@ -39,14 +41,19 @@ Written by `scripts/journal-index`.
 - [A floodfill that is full of junk](netdb-junk.md)
 - [Floodfills that appoint themselves](netdb-promotion.md)
 - [Knowing the floodfills, the relays and the time](netdb-table.md)
+- [Cleaning builds a new file from what is known to be content](newsroom-cleaning.md)
+- [Sources and desks on the store](newsroom-clients-on-the-store.md)
 - [The newsroom's fault search](newsroom-fault-search.md)
 - [The newsroom format](newsroom-format.md)
 - [Newsroom hosts, uploads and pages](newsroom-hosts-and-pages.md)
 - [An inbox for 1,000 threads, and hearing of a tip](newsroom-inbox.md)
 - [Warning of lost mail, and sending through a stale host](newsroom-loss-and-stale-hosts.md)
+- [The newsroom on the store: rosters, hosts and the migration](newsroom-on-the-store.md)
 - [Pages that keep a hurried source safe](newsroom-safe-defaults.md)
 - [Small files first, and leaving a dead host on a slow line](newsroom-transfers.md)
 - [Telling people only what is known](newsroom-what-is-known.md)
+- [One congestion controller](one-controller.md)
+- [One replicated store](one-replicated-store.md)
 - [The console and the packages](operator-console-and-packages.md)
 - [Overload: who must yield, and how soon](overload.md)
 - [Packages, names and shared primitives](packages-and-names.md)

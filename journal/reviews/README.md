@@ -4,21 +4,28 @@ Written by `scripts/journal-index`.
 
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
+- [Tests that changed when mat2 was replaced](changed-tests-cleaning.md)
+- [The tests of sources and desks that changed with the store](changed-tests-clients-on-the-store.md)
 - [Tests that changed with the congestion controller and the room for crowds](changed-tests-controller.md)
 - [The daemon's tests that changed after `557cbaf4`](changed-tests-daemon.md)
+- [Tests that changed with the safer defaults](changed-tests-defaults.md)
 - [The desk's changed tests, checked by a second reader](changed-tests-desk.md)
 - [Changed tests of hosts and sources, checked by someone else](changed-tests-hosts.md)
 - [The tests that changed after `1e7b7c09`](changed-tests-last.md)
+- [Tests that changed when mailboxes moved to the store](changed-tests-mailboxes.md)
 - [Changed tests of membership and peer backups, checked by someone else](changed-tests-membership.md)
 - [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
+- [Changed tests of hosts and administrators, after the move onto the store](changed-tests-newsroom-hosts.md)
 - [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)
 - [Changed tests, checked by someone else](changed-tests-reviewed.md)
 - [The tests that changed after `6d35a584`](changed-tests-second-reading.md)
 - [The changed tests of uploads, replies and cleaning, checked by a second reader](changed-tests-sources.md)
+- [Tests that changed with the store's engine and the fault search](changed-tests-store.md)
 - [Changed tests of streams, checked by someone else](changed-tests-streams.md)
 - [Changed tests: time, floodfills and reachability](changed-tests-time.md)
 - [Changed tests of transfers and places, checked by someone else](changed-tests-transfers.md)
 - [The tests of tunnels and guards that changed after `557cbaf4`](changed-tests-tunnels.md)
+- [Every change until `179b17f6`](changes-until-179b17f6.md)
 - [Does each rule of congestion control have a test?](congestion-rules-tested.md)
 - [A first reader](first-reader.md)
 - [Tests that could fail now and then](flaky-tests.md)
