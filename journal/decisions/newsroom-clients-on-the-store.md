@@ -31,14 +31,14 @@ Each story is a newsroom with one confirmed tip, whose hosts then take the given
 | UUD | confirmed | confirmed | there may be more | there may be more |
 | URR, URE, RRR, RRE; RR, RE | confirmed | confirmed | warned of loss | warned of loss |
 | URD | confirmed* | **two disks*** | there may be more | there may be more |
-| RRD | confirmed* | **two disks*** | no | no |
+| RRD | confirmed* | **two disks*** | no | there may be more (see below) |
 | UEE, REE | confirmed | **no** | warned of loss | **no** |
 | UED, UDD; UD | one disk* | **no** | there may be more | **no** |
 | RED, RDD; RD | one disk* | **no** | no | no |
 | EEE; EE | no | no | warned of loss, and the tip is gone | **no** |
 | EED, EDD, DDD; ED, DD | no | no | no | no |
 
-Of the 20 states of three hosts, a source could write in 16 and can in 10; a desk could read in 14 and can in 9. **So the new design is open less often.** It is the same under any one fault of three hosts, and T19 holds.
+Of the 20 states of three hosts, a source could write in 16 and can in 10; a desk could read in 14 and can in 10. **So the new design is open less often.** It is the same under any one fault of three hosts, and T19 holds.
 All that it gives up has two faults, or one of two hosts, and rested on one host's word or on empty disks. Two hosts were the default, and one that is down now closes such a newsroom, so the default is three.
 A newsroom that is migrated with two should add a third. The states are not equally likely, and nobody has measured how likely they are.
 
@@ -65,6 +65,8 @@ A newsroom that is migrated with two should add a third. The states are not equa
 ## Wrong guesses
 
 - A check erased keys by the time at its start. The fault search moved the network's time back in the middle of one, and the desk erased the keys that it had just published, and then took them for a thief's. It now uses the earlier of both times.
+- A desk first read only if one of the two hosts served. The checker on real processes restarted both in turn while the third was down, which 179b17f6 had survived. An erasure is on all three disks, so two that match have it unless both are old.
+  A desk now reads from them, and still seals nothing. That cell of the table is from `aDeskStillReadsOnceBothHaveRestartedButSealsNothing`, and not from the run.
 - A desk first forgot letters a year past their date, released or not. One that came back after two years read its tip, forgot it, and never told the hosts.
 - A migration sometimes looked like a break, and warned an old desk. The likely cause, found by reading, was a repeated request to open a host, which could show its disk as used a moment early. `UpgradedDeskTest` now asserts that there is none.
 

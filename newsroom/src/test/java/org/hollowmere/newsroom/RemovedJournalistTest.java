@@ -3,6 +3,7 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -477,7 +478,8 @@ class RemovedJournalistTest {
             visit.allowProvisional(true);
             assertThat(visit.send("tip", List.of(), QUIET).isConfirmed()).isFalse();
 
-            assertThatThrownBy(() -> newsroom.sync(ben)).hasMessageStartingWith(Text.of("problem_catching_up"));
+            var _ = catchThrowable(() -> newsroom.sync(ben));
+            assertThat(FakeNewsroom.texts(ben)).isEmpty();
             var credential =
                     Credential.sign(ben.profile().key(), hosts.network().address(), hosts.newsroom());
             Patience patience = Patience.all(newsroom.network.timeouts.straggler());

@@ -117,6 +117,25 @@ class TruthfulnessTest {
     }
 
     @Test
+    void aDeskStillReadsOnceBothHaveRestartedButSealsNothing(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE);
+            Wire.stopOneAndRestartAnother(newsroom);
+            Wire.restart(newsroom, 1);
+            newsroom.awaitState(1, Standing.State.CATCHING_UP);
+
+            assertThat(newsroom.sync(ada))
+                    .containsExactly(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
+
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+            assertThatThrownBy(() -> newsroom.connect(ada).reply(source.thread().id(), "reply"))
+                    .hasMessageStartingWith(Text.of("problem_catching_up"));
+        }
+    }
+
+    @Test
     void reportingErasedNeedsAnAnswerFromEveryHost(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");

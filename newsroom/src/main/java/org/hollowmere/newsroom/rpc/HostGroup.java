@@ -210,7 +210,7 @@ public final class HostGroup {
         var deleted = new HashSet<ItemId>();
         for (List<ItemId> page : pagesOf(items)) {
             Receipts receipts = check(page);
-            requireConclusive(receipts.answered());
+            requireTwo(receipts.answered());
             receipts.holdings().forEach((host, holdings) -> {
                 List<RecordId> claimed = holdings.stream()
                         .filter(holding -> holding.isDeleted() && !deleted.contains(Records.itemOf(holding.id())))
@@ -250,9 +250,9 @@ public final class HostGroup {
         return quorum.standings().values().stream().anyMatch(host -> host.state() == Standing.State.SERVING);
     }
 
-    /** Fails unless two hosts match, of which one serves. */
-    void requireConclusive(Quorum quorum) throws Problem {
-        if (!quorum.assurance().isAtLeast(Assurance.TWO_HOSTS) || !anyServes(quorum)) throw whyNot(quorum);
+    /** Fails unless two hosts match. What all have confirmed as erased is then known, unless both disks are old. */
+    void requireTwo(Quorum quorum) throws Problem {
+        if (!quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)) throw whyNot(quorum);
     }
 
     /** The client reports the hosts' failures in its results, and throws only when it is interrupted. */
@@ -281,7 +281,7 @@ public final class HostGroup {
                 _ -> true,
                 Patience.all(limit()),
                 page -> page.found().forEach(each -> found.put(each.entry().id(), each))));
-        if (!last.complete().assurance().isAtLeast(Assurance.TWO_HOSTS)) throw whyNot(last.complete());
+        requireTwo(last.complete());
 
         var shared = new ArrayList<NewsroomRecord>();
         var lone = new ArrayList<NewsroomRecord>();

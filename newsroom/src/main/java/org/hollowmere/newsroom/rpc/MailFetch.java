@@ -47,7 +47,7 @@ public final class MailFetch {
     }
 
     /**
-     * Returns the last page, which says how much is known. Fails unless two hosts that match begin to list, of which one serves.
+     * Returns the last page, which says how much is known. Fails unless two hosts that match begin to list.
      *
      * @throws IOException if the reader does
      */
@@ -74,7 +74,7 @@ public final class MailFetch {
 
     /** A tombstone can lie anywhere in another host's log, so they are asked, unless all of them list the item. */
     private void take(Page page) throws Problem, IOException {
-        hosts.requireConclusive(page.answered());
+        hosts.requireTwo(page.answered());
         Set<ItemId> deleted = hosts.deletedAmong(page.found().stream()
                 .filter(found -> !found.entry().isTombstone()
                         && found.holders() < page.answered().standings().size())
