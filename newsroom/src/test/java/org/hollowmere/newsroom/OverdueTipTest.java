@@ -1,5 +1,8 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.testing.Disks;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -145,6 +148,39 @@ class OverdueTipTest {
         assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
 
         for (int host = 1; host <= 3; host++) assertThat(newsroom.itemsAt(host)).isEmpty();
+    }
+
+    @Test
+    void oneOldDiskDoesNotBringBackADeletedTipAfterItsDate() throws Exception {
+        JournalistStore ben = newsroom.hire("Ben");
+        newsroom.send(source, "tip", FILE);
+        newsroom.awaitCaughtUp();
+        newsroom.stop(3);
+        Disks.copy(newsroom.disk(3), root.resolve("snapshot"));
+        newsroom.start(3);
+        newsroom.awaitCaughtUp();
+        newsroom.sync(ada);
+        assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+        newsroom.stop(3);
+        newsroom.network.daysAhead = 45;
+        Polling.await("the hosts to erase what has expired", () -> {
+            for (int host = 1; host <= 2; host++) newsroom.host(host).store().expire();
+            return newsroom.recordsAt(1, NewsroomRecord.Kind.FETCHED).isEmpty() && newsroom.recordsAt(2, NewsroomRecord.Kind.FETCHED).isEmpty();
+        });
+
+        Disks.wipe(newsroom.disk(3));
+        Disks.copy(root.resolve("snapshot"), newsroom.disk(3));
+        newsroom.start(3);
+        newsroom.awaitCaughtUp();
+        newsroom.sync(ben);
+
+        assertThat(FakeNewsroom.texts(ben)).isEmpty();
+        for (int host = 1; host <= 3; host++) assertThat(newsroom.itemsAt(host)).isEmpty();
+
+        Polling.await("the tombstones to go in the end", () -> {
+            moveTo(400);
+            return newsroom.recordsAt(1, NewsroomRecord.Kind.DELETION).isEmpty();
+        });
     }
 
     private Item sendAndGet() throws Exception {

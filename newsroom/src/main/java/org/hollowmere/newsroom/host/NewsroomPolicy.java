@@ -137,8 +137,9 @@ public final class NewsroomPolicy implements Policy {
                     case FILES -> hasRoom && unfetched.mayLinkTo(item.header());
                     case NOTE -> false;
                 };
-            // It must last as long as another host may keep what it deletes.
-            case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> unfetched.mayLinkTo(tombstone.header());
+            // It must last as long as another host, or an old disk, may keep what it deletes.
+ case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> unfetched.mayLinkTo(tombstone.header())
+   || (hasRoom && tombstone.header().kind() != Item.Kind.NOTE && !today.hasExpired(entry.expires() + Tombstone.EXTRA_DAYS));
             case NewsroomRecord.Prekey _, NewsroomRecord.Fetched _ -> false;
         };
     }

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
+import org.hollowmere.newsroom.format.Tombstone;
+
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -128,7 +130,9 @@ final class SeenItems {
     void forgetExpired(int day, int dayForUnopened) throws IOException {
         Predicate<Seen> isDue = seen -> switch (seen.state) {
             case OPENED -> false;
-            case RELEASED, DELETED -> seen.expires < day;
+            case RELEASED -> seen.expires < day;
+// Or its tombstone would be fetched again whenever a host restarts.
+case DELETED -> seen.expires < day - Tombstone.EXTRA_DAYS;
             case UNOPENED, NOT_RECORDED -> seen.expires < dayForUnopened;
         };
         int latest = items.values().stream()
