@@ -51,7 +51,7 @@ So a desk stores a signed mark for each letter, as a record. A letter without on
 
 A mark's id was at first the hash of the journalist's key and the letter's id. A source knows both, and could have asked for it to see when each desk is online. It is the hash of the signature.
 
-**What it costs.** A disk that is restored after a deleted letter's tombstone has expired brings that letter back as unfetched. A desk that had it passes over it, but one that has been away since before the letter will fetch it. A flood that fills a host to 75% ends the grace, though never before a tip's date.
+**What it costs.** A tombstone is kept for a year past its date, and [a phrase does not list it](../bugs/old-disk-brings-back-a-deleted-tip.md). A disk that is restored after that brings that letter back as unfetched. A desk that had it passes over it, but one that has been away since before the letter will fetch it. A flood that fills a host to 75% ends the grace, though never before a tip's date.
 
 ## The migration
 

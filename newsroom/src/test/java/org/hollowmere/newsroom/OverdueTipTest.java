@@ -1,8 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.testing.Disks;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,12 +16,19 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.DeskKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -153,6 +157,7 @@ class OverdueTipTest {
     @Test
     void oneOldDiskDoesNotBringBackADeletedTipAfterItsDate() throws Exception {
         JournalistStore ben = newsroom.hire("Ben");
+        int firstDay = Days.of(newsroom.network.now());
         newsroom.send(source, "tip", FILE);
         newsroom.awaitCaughtUp();
         newsroom.stop(3);
@@ -165,7 +170,8 @@ class OverdueTipTest {
         newsroom.network.daysAhead = 45;
         Polling.await("the hosts to erase what has expired", () -> {
             for (int host = 1; host <= 2; host++) newsroom.host(host).store().expire();
-            return newsroom.recordsAt(1, NewsroomRecord.Kind.FETCHED).isEmpty() && newsroom.recordsAt(2, NewsroomRecord.Kind.FETCHED).isEmpty();
+            return newsroom.recordsAt(1, NewsroomRecord.Kind.FETCHED).isEmpty()
+                    && newsroom.recordsAt(2, NewsroomRecord.Kind.FETCHED).isEmpty();
         });
 
         Disks.wipe(newsroom.disk(3));
@@ -176,6 +182,12 @@ class OverdueTipTest {
 
         assertThat(FakeNewsroom.texts(ben)).isEmpty();
         for (int host = 1; host <= 3; host++) assertThat(newsroom.itemsAt(host)).isEmpty();
+
+        assertThat(newsroom.recordsAt(1, NewsroomRecord.Kind.DELETION)).isNotEmpty();
+        var byPhrase = new Request.ListLog(new byte[0], Records.inBoxes(List.of(source.box(firstDay))), Place.START);
+        assertThat(((Response.Listing) Wire.ask(newsroom, 1, byPhrase)).lines())
+                .as("what the phrase shows")
+                .isEmpty();
 
         Polling.await("the tombstones to go in the end", () -> {
             moveTo(400);

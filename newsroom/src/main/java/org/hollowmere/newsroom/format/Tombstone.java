@@ -10,9 +10,9 @@ import org.hollowmere.store.wire.Suite;
 /** Proof that an item's author or one of its readers has deleted it. It can be checked without the item. */
 public record Tombstone(Item.Header header, byte[] payloadDigest, Seed deleteToken) {
     /** It is kept for so long past its item's date, since an old disk that has the item would keep that as unfetched. */
-public static final int EXTRA_DAYS = 365;
+    public static final int EXTRA_DAYS = 365;
 
-public static Tombstone read(WireReader in) throws Malformed {
+    public static Tombstone read(WireReader in) throws Malformed {
         var tombstone = new Tombstone(Item.Header.read(in), in.bytes(Crypto.KEY), new Seed(in.bytes(Seed.SIZE)));
         if (!tombstone.header.unlockedBy(tombstone.deleteToken)) throw new Malformed("a delete token is wrong");
         return tombstone;

@@ -126,6 +126,12 @@ public final class NewsroomPolicy implements Policy {
         return Optional.of(new Selection(kinds, selection.boxes(), selection.inline()));
     }
 
+    /** Not in boxes, or a phrase that is seized would show on which days its owner wrote, long after the mail has expired. */
+    @Override
+    public boolean listsExpired(Selection selection) {
+        return selection.boxes().isEmpty() || isOnlyOf(PUBLIC, selection);
+    }
+
     @Override
     public boolean keeps(Entry entry, Holdings holdings, Today today) throws IOException {
         boolean hasRoom = Usage.of(quota, holdings).of(entry.account()).percent() < HostStatus.NEARLY_FULL_PERCENT;
@@ -138,8 +144,11 @@ public final class NewsroomPolicy implements Policy {
                     case NOTE -> false;
                 };
             // It must last as long as another host, or an old disk, may keep what it deletes.
- case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> unfetched.mayLinkTo(tombstone.header())
-   || (hasRoom && tombstone.header().kind() != Item.Kind.NOTE && !today.hasExpired(entry.expires() + Tombstone.EXTRA_DAYS));
+            case NewsroomRecord.Deletion(var _, Tombstone tombstone) ->
+                unfetched.mayLinkTo(tombstone.header())
+                        || (hasRoom
+                                && tombstone.header().kind() != Item.Kind.NOTE
+                                && !today.hasExpired(entry.expires() + Tombstone.EXTRA_DAYS));
             case NewsroomRecord.Prekey _, NewsroomRecord.Fetched _ -> false;
         };
     }

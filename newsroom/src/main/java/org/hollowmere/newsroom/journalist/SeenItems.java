@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import org.hollowmere.newsroom.format.Tombstone;
-
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +11,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
 
@@ -131,8 +130,8 @@ final class SeenItems {
         Predicate<Seen> isDue = seen -> switch (seen.state) {
             case OPENED -> false;
             case RELEASED -> seen.expires < day;
-// Or its tombstone would be fetched again whenever a host restarts.
-case DELETED -> seen.expires < day - Tombstone.EXTRA_DAYS;
+            // Or its tombstone would be fetched again whenever a host restarts.
+            case DELETED -> seen.expires < day - Tombstone.EXTRA_DAYS;
             case UNOPENED, NOT_RECORDED -> seen.expires < dayForUnopened;
         };
         int latest = items.values().stream()

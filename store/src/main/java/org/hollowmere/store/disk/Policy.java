@@ -43,6 +43,11 @@ public interface Policy extends Format {
      */
     Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving);
 
+    /** Whether that listing has the records which this host {@link #keeps} past their day. */
+    default boolean listsExpired(Selection selection) {
+        return true;
+    }
+
     /**
      * Checks that another host's record has cost what every record must, such as a least proof of work. As with {@link
      * #verify}, the result must depend on nothing else: a host that gives a record which fails is not caught up from.

@@ -20,6 +20,9 @@ import org.hollowmere.store.wire.Suite;
 
 /** Answers the requests that change nothing. Any thread may use it. */
 public record Reads(Shelf shelf) {
+    /** Every record expires after it. */
+    public static final int ANY_DAY = -1;
+
     /** A response ends with the record that passes this, since strangers share little memory for responses. */
     private static final int RESPONSE_BYTES = 256 << 10;
 
@@ -46,10 +49,12 @@ public record Reads(Shelf shelf) {
     }
 
     /** A place is honoured only with the salt that it was given out with. */
-    public Response.Listing list(Selection selection, Place after, int limit, long salt) throws IOException {
+    public Response.Listing list(Selection selection, Place after, int limit, long salt, int expiringAfter)
+            throws IOException {
         return shelf.use(table -> {
             var end = new Place(table.end().log() ^ salt, table.end().position());
-            List<Listed> found = table.list(selection, after.log() == end.log() ? after.position() : 0, limit);
+            List<Listed> found =
+                    table.list(selection, after.log() == end.log() ? after.position() : 0, limit, expiringAfter);
             List<Listed> lines = selection.inline()
                     ? inline(table, found.stream().map(Listed::id).toList(), 0)
                     : found;

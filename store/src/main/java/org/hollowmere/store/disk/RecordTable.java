@@ -329,9 +329,13 @@ final class RecordTable implements Holdings, Closeable {
 
     @Override
     public List<Listed> list(Selection selection, long afterPosition, int limit) throws IOException {
+        return list(selection, afterPosition, limit, Reads.ANY_DAY);
+    }
+
+    List<Listed> list(Selection selection, long afterPosition, int limit, int expiringAfter) throws IOException {
         var values = new ArrayList<Object>(selection.boxes());
         values.addAll(selection.kinds());
-        values.addAll(List.of(afterPosition, limit));
+        values.addAll(List.of(afterPosition, expiringAfter, limit));
         String kinds = "kind IN (" + placeholders(selection.kinds()) + ") AND";
         String from = selection.equals(Selection.EVERYTHING)
                 ? "WHERE"
@@ -339,7 +343,8 @@ final class RecordTable implements Holdings, Closeable {
                         ? "INDEXED BY by_kind WHERE " + kinds
                         : "INDEXED BY by_box WHERE box IN (" + placeholders(selection.boxes()) + ") AND " + kinds;
         return database.query(
-                "SELECT position, id, version FROM records " + from + " position > ? ORDER BY position LIMIT ?",
+                "SELECT position, id, version FROM records " + from
+                        + " position > ? AND +expires > ? ORDER BY position LIMIT ?",
                 row -> new Listed(row.getLong(1), Row.id(row, 2), row.getLong(3), new byte[0]),
                 values.toArray());
     }

@@ -94,14 +94,16 @@ final class Answers {
             case Request.Get(List<RecordId> ids) -> reads.get(ids);
             case Request.ListLog(byte[] _, Selection selection, Place after)
             when selection.kinds().isEmpty() ->
-                isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0) : notAllowed;
+                isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0, Reads.ANY_DAY) : notAllowed;
             case Request.ListLog(byte[] credential, Selection selection, Place after) -> {
                 Selection allowed = policy.mayList(caller, selection, credential, serving)
                         .filter(it -> !it.kinds().isEmpty())
                         .orElse(null);
-                yield allowed == null
-                        ? notAllowed
-                        : reads.list(allowed, after, Entry.MAX_BATCH, allowed.equals(selection) ? 0 : 2);
+                if (allowed == null) yield notAllowed;
+                int day = policy.listsExpired(allowed)
+                        ? Reads.ANY_DAY
+                        : parts.network().today().earliest();
+                yield reads.list(allowed, after, Entry.MAX_BATCH, allowed.equals(selection) ? 0 : 2, day);
             }
             case Request.Scan(byte[] credential, Tag box, Optional<RecordId> after) ->
                 policy.mayList(caller, Selection.of(List.of(), List.of(box)), credential, serving)

@@ -172,7 +172,7 @@ class FlippedBitTest {
     }
 
     private static List<RecordId> listed(SampleDisk disk, Selection selection) throws IOException {
-        return disk.reads.list(selection, Place.START, Entry.MAX_BATCH, 0).lines().stream()
+        return disk.reads.list(selection, Place.START, Entry.MAX_BATCH, 0, Reads.ANY_DAY).lines().stream()
                 .map(Listed::id)
                 .toList();
     }
