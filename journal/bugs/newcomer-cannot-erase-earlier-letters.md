@@ -24,7 +24,7 @@ A newcomer who sees only "did you get it?" may take the thread for junk, while t
 
 **Why no fix seems possible.** The test asks that nobody fetch "I am Jane" after the newcomer's deletion. No journalist has been shown that tip. T27 says that a deletion never erases a message that the journalist was not shown,
 and T1 that it reaches the desk that its receipt names. So no program can keep T27 and pass the test, whatever the tokens. Of the two, a tip that is lost is worse than one that waits, encrypted, for its reader.
-A second reader has yet to judge this, so the status stays.
+[A second reader](../reviews/second-reading-of-the-store.md) agrees only for tips that nobody has been shown, so the status stays.
 
 **Other options that lost.**
 
