@@ -22,6 +22,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jackson.version>2.23.0</jackson.version>
     <sqlite.version>3.54.1.0</sqlite.version>
+    <unit.forks>1</unit.forks>
     <argLine>--enable-native-access=ALL-UNNAMED</argLine>
     <!-- Empty means the system's own. The profiles below name a bundled build where there is one. -->
     <libsodium></libsodium>
@@ -83,8 +84,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- One JVM, so that the router is compiled once. Each module's junit-platform.properties says what runs side by side. -->
-          <forkCount>1</forkCount>
+          <!-- One JVM, so that the router is compiled once, except where tests wait for real disks and clocks. Each module's junit-platform.properties says what runs side by side. -->
+          <forkCount>${unit.forks}</forkCount>
           <systemPropertyVariables>
             <hollowmere.libsodium>${libsodium}</hollowmere.libsodium>
           </systemPropertyVariables>

@@ -11,6 +11,7 @@
 
   <properties>
     <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
+    <unit.forks>0.125C</unit.forks>
   </properties>
 
   <dependencies>
