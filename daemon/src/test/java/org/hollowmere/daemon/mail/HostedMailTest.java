@@ -440,6 +440,18 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void newMailGoesBehindMovedMailWhateverTheClockSays(@TempDir Path here) throws Exception {
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            old.store(List.of(stored("a", 0, "first")), start + 5_000, _ -> {});
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+        store(stored("b", 0, "second"));
+        reopen();
+
+        assertThat(texts()).containsExactly("first", "second");
+    }
+
+    @Test
     void oldMailMovesToHostsThatAnotherMachineHasUsed(@TempDir Path here) throws Exception {
         store(stored("a", 0, "read"));
         readAndRemove("a", 0);

@@ -26,7 +26,7 @@ public final class Import implements Closeable {
     private final Path file;
     private final Path draft;
     private final LocalStore store;
-    private final OwnRecords positions = new OwnRecords(EPOCH);
+    private final OwnRecords positions = new OwnRecords(() -> EPOCH);
     private final List<Entry> unwritten = new ArrayList<>();
     private final List<MessageKey> keys = new ArrayList<>();
     private @Nullable Parcel parcel;

@@ -161,7 +161,7 @@ public final class MailStore implements AutoCloseable {
 
     public MailStore(Storage storage) {
         this.storage = storage;
-        own = new OwnRecords(Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
+        own = new OwnRecords(() -> Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
         keys = new KeyIndex(storage, scratch, own);
         parcels = new ParcelIndex(scratch, keys, own);
     }

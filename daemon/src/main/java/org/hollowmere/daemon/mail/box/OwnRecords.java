@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Section;
 import org.jspecify.annotations.Nullable;
@@ -29,18 +30,22 @@ final class OwnRecords {
     /** When each epoch began, by the count of its first record. It grows by an entry an hour. */
     private final NavigableMap<Long, Long> epochs = new TreeMap<>();
 
-    private final long firstEpoch;
+    /** Asked at the first record, since a storage learns of earlier mail as it is moved or listed. */
+    private final LongSupplier earliestEpoch;
+
+    private long firstEpoch;
     private long newestParcel;
     private long count;
     private long keptBytes;
     private long newestNotKept;
     private boolean keeping;
 
-    OwnRecords(long firstEpoch) {
-        this.firstEpoch = firstEpoch;
+    OwnRecords(LongSupplier earliestEpoch) {
+        this.earliestEpoch = earliestEpoch;
     }
 
     synchronized Position next(long networkTime) {
+        if (epochs.isEmpty()) firstEpoch = earliestEpoch.getAsLong();
         long now = Math.max(firstEpoch, networkTime / 1000);
         count++;
         if (epochs.isEmpty() || now - epochs.lastEntry().getValue() > EPOCH_SECONDS) epochs.put(count, now);

@@ -58,6 +58,8 @@ public final class HostedStorage implements Storage {
     }
 
     /** Hosts answer a stream's requests in order, so short writes, long ones and reads each have their own. */
+    private final AtomicLong newestEpoch = new AtomicLong();
+
     private final GroupClient shortWrites;
 
     private final GroupClient longWrites;
@@ -123,6 +125,7 @@ public final class HostedStorage implements Storage {
             confirm(slice.quorum());
             long floor = slice.floor().map(found -> found.entry().version()).orElse(0L);
             other.forEachPage(section, items -> {
+                items.forEach(item -> noteEpoch(above(floor, item)));
                 for (List<Entry> some : batches(items.stream()
                         .map(item -> sealer.seal(above(floor, item)))
                         .toList())) {
@@ -132,6 +135,11 @@ public final class HostedStorage implements Storage {
             });
         }
         forgetWhatIsKnown();
+    }
+
+    @Override
+    public long newestEpoch() {
+        return newestEpoch.get();
     }
 
     @Override
@@ -234,7 +242,9 @@ public final class HostedStorage implements Storage {
     @Override
     public Page list(Section section, Position after) throws StorageFailure {
         try {
-            return cache(section).list(after, from -> fetch(section, from));
+            Page page = cache(section).list(after, from -> fetch(section, from));
+            page.items().forEach(this::noteEpoch);
+            return page;
         } finally {
             if (isClosed) forgetWhatIsKnown();
         }
@@ -244,6 +254,11 @@ public final class HostedStorage implements Storage {
         Position at = item.name().position();
         var moved = new Position(Math.max(floor, at.began()), at.writer(), at.count());
         return new Item(new Name(item.name().section(), moved), item.version(), item.body());
+    }
+
+    private void noteEpoch(Item item) {
+        if (item.name().section() == Section.PARCELS)
+            newestEpoch.accumulateAndGet(item.name().position().began(), Math::max);
     }
 
     private void remember(List<Item> items) {
