@@ -26,7 +26,7 @@
 | `DamagedHostTest` | The same damage in the store's tables. "The only host" is the only one of two whose disk is not empty. `size` takes the place of the column `chunks`. `aHostCatchesUpThoughDamageGaveTwoRowsOnePosition` damages the index, since a position is now the row's own key |
 | `theOnlyHostDoesNotSayThatItHasCaughtUpWithoutItsMail`, `adoptKeepsAHostThatWasAddedBefore…`, `norThroughAHigherRoster…` | They were expected to fail, and pass. The first has two hosts |
 | `theAdviceOnASixthHostMakesRoomForIt` | A fourth |
-| `thePackagesRunARouterOnTheirOwnJava`, `setUpANewsroom` | Two hosts for one, and three for two |
+| `thePackagesRunARouterOnTheirOwnJava`, `setUpANewsroom` | Two hosts for one, and three for two. The second host is given a list of routers |
 
 ## Merged into another
 

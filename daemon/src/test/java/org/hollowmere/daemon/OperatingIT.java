@@ -173,6 +173,8 @@ class OperatingIT {
                     "router",
                     "--client",
                     "--testnet",
+                    "--bootstrap",
+                    unpacked.resolveSibling("bootstrap"),
                     "--data",
                     work.resolve("second"),
                     "--newsroom-host",
