@@ -10,6 +10,7 @@ Written by `scripts/journal-index`.
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [In a surge, a mailbox with hosts is read too slowly, and says that its hosts are away](hosted-mailbox-in-a-surge.md)
+- [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
@@ -22,6 +23,7 @@ Written by `scripts/journal-index`.
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
+- [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
@@ -289,6 +291,7 @@ Written by `scripts/journal-index`.
 - [A desk that had only its mended vault was taken for no desk](mended-vault-taken-for-no-desk.md)
 - [A session init could name two prekeys](mixed-prekey-ids.md)
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
+- [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
 - [A host's new machine said that it had caught up while the old one still confirmed tips](new-machine-catches-up-too-soon.md)
 - [A host's new machine stopped waiting after 20 s, though its peer still called the old one](new-machine-catches-up-unread.md)

@@ -33,5 +33,6 @@ Written by `scripts/journal-index`.
 - [A third attempt to stop or silence a router](floods-third-attempt.md)
 - [Checks of every promise, on real processes](promise-checks.md)
 - [A second reader](second-reader.md)
+- [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
