@@ -4,8 +4,20 @@ from world import MAYBE_MORE
 STORIES = {}
 
 
-def story(part):
-    return lambda f: STORIES.setdefault(f.__name__, (part, f))[1]
+def story(part, also_with_three=False):
+    """A story has two hosts unless it asks for more."""
+
+    def add(tell):
+        async def with_three(room):
+            room.size = 3
+            await tell(room)
+
+        STORIES[tell.__name__] = part, tell
+        if also_with_three:
+            STORIES[tell.__name__ + "_of_three"] = part, with_three
+        return tell
+
+    return add
 
 
 def first_thread(inbox):

@@ -89,6 +89,24 @@ async def mail_and_rosters_expire(room):
 
 
 @story("calendar")
+async def a_tip_that_nobody_has_fetched(room):
+    hosts = await room.open(3, desks=("Ada", "Ben"), init=("--retention-days", 7))
+    await room.sign("renew", "--days", 90)
+    await room.publish()
+    tip = await room.sent("s", file_of(300_000))
+    await day(26)
+    visit, inbox = await room.replies("s"), await room.inbox("Ada")
+    overdue = tip.rows[-1]["until"] < date()
+    room.claim("T56", overdue and whole(inbox, tip), "it is read, with its file, weeks after its date", tip, inbox)
+    room.claim("T11", not visit.says("Nothing is stored"), "and its source is not told that it has gone", visit)
+    await day(33)
+    erased = await until(lambda: not any(host.stored() for host in hosts), 70)
+    room.claim("T39", erased and not (await room.inbox("Ben")).row(tip.msg), "once it is fetched, it is erased")
+    for host in hosts:
+        host.kill()
+
+
+@story("calendar")
 async def retention_is_shortened_and_published_later(room):
     """The roster is signed offline on day 0, and carried to a computer that is online on day 5."""
     hosts = await room.open(desks=("Ada", "Ben"))

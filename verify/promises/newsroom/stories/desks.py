@@ -275,13 +275,17 @@ async def the_first_command_after_a_theft(room):
 
 @story("desks")
 async def the_first_command_after_an_absence(room):
-    """A tip comes while Ben is out of the roster. His first command when he is back is a reply."""
+    """A tip comes while Ben is out of the roster. He comes back with a new desk, and its first command is a reply."""
     await room.open(desks=("Ada", "Ben"))
     await room.sent("s")
     thread = first_thread(await room.inbox("Ben"))
     await room.sign("remove-journalist", "Ben")
     await room.publish()
     await room.sent("t")
+    again = await room.admin("add-journalist", room.cards["Ben"])
+    room.claim("T59", again.code and again.says("a removal is final"), "a removed desk is never added again", again)
+    room.homes["Ben"] = room.dir / "new"
+    await room.new_desk("Ben")
     await room.sign("add-journalist", room.cards["Ben"])
     await room.publish()
     said = [await room.reply("Ben", thread), await room.desk("delete", "Ben", thread), await room.desk("list", "Ben")]
@@ -439,18 +443,20 @@ async def names_and_alphabets(room):
 @story("desks")
 async def run_this_again(room):
     """The source is killed once the letter is stored, and then does what the program advised."""
-    one, two = await room.open()
+    one, two, _ = await room.open(3)
     file = file_of(300_000)
     two.pause()
     seen = []
 
     def letter_is_stored():  # The first change of the database that comes well after the files.
-        changed = (one.dir / "newsroom/host.db").stat().st_mtime
+        changed = (one.dir / "newsroom/store.db").stat().st_mtime
         if one.stored() >= 300_000 and not seen:
             seen.append(changed)
         return seen and changed > seen[0] + 3
 
-    await room.send("s", file, text=(text := room.compose()), kill=letter_is_stored)
+    first = await room.send("s", file, text=(text := room.compose()), kill=letter_is_stored)
+    if first.ended != "killed":
+        raise RuntimeError(f"the source was not killed in time: {first}")
     await sleep(1)
     two.resume()
     await sleep(10)
@@ -468,12 +474,14 @@ async def run_this_again(room):
 @story("desks")
 async def sent_again_after_another_tip(room):
     """The first copy is only on a host that is silent while its source writes something else, and then repeats it."""
-    one, two = await room.open()
+    one, *others = await room.open(3, disk="250m")
     file, text = file_of(300_000), room.compose()
-    two.pause()
+    for host in others:
+        fill(host.dir)
     await room.send("s", file, text=text)
     one.pause()
-    two.resume()
+    for host in others:
+        free(host.dir)
     await sleep(10)
     other, tip = await room.send("s"), await room.send("s", file, text=text)
     one.resume()

@@ -11,7 +11,7 @@ def altered_program():
     return subprocess.check_output(["verify/promises/hostile/build", "host", run.out / "altered"], text=True).strip()
 
 
-async def open_with_a_liar(room, hosts=2, desks=("Ada",)):
+async def open_with_a_liar(room, hosts=3, desks=("Ada",)):
     """The liar comes first, and is honest until it is told otherwise. Closing the room searches all that it was sent."""
     liar, *others = await room.open(hosts, desks)
     liar.environment["HOLLOWMERE_JAVA_OPTS"] = f"{altered_program()} -Dhostile.folder={liar.dir}"
@@ -37,7 +37,7 @@ async def patiently(look, letter):
 
 async def converse_through(room, *rounds):
     """In each round the liar tells these lies, while a tip and its reply pass, each with a file."""
-    liar, _ = await open_with_a_liar(room)
+    liar, *_ = await open_with_a_liar(room)
     letters = []
     for lies in rounds:
         lie(liar, *lies)
@@ -72,8 +72,28 @@ async def a_host_answers_at_the_last_moment(room):
 
 
 @story("hostile")
+async def a_host_lists_nothing_or_for_ever(room):
+    await converse_through(room, ["HIDING"], ["ENDLESS_LISTING"])
+
+
+@story("hostile")
+async def one_of_only_two_hosts_lies(room):
+    """Two hosts need each other for everything, so the liar can stop mail. It must not hide any unnoticed."""
+    liar, _ = await open_with_a_liar(room, hosts=2)
+    tips = []
+    for name in "HIDING", "FALSE_RECEIPT", "DENIAL":
+        lie(liar, name)
+        tip, inbox = await room.send("s"), await room.inbox("Ada")
+        room.claim("T54", tip.code or whole(inbox, tip) or warned(inbox), f"{name} hides no tip unnoticed", tip, inbox)
+        tips += [tip] * (not tip.code)
+    lie(liar)
+    inbox = await room.inbox("Ada")
+    room.claim("T54", all(whole(inbox, tip) for tip in tips), "all that was called sent arrives", inbox)
+
+
+@story("hostile")
 async def a_host_keeps_what_was_deleted(room):
-    liar, _ = await open_with_a_liar(room, desks=("Ada", "Ben"))
+    liar, *_ = await open_with_a_liar(room, desks=("Ada", "Ben"))
     tip = await room.sent("s")
     thread = first_thread(await room.inbox("Ada"))
     lie(liar, "FALSE_DELETION")
@@ -86,23 +106,27 @@ async def a_host_keeps_what_was_deleted(room):
 
 @story("hostile")
 async def a_host_shows_an_old_roster(room):
-    liar, honest = await open_with_a_liar(room, desks=("Ada", "Ben"))
+    liar, *honest = await open_with_a_liar(room, desks=("Ada", "Ben"))
     await room.sent("s")
     await room.sign("remove-journalist", "Ben")
     await room.publish()
     lie(liar, "FIRST_ANSWER")
     both = await room.send("t")
     room.claim("T54", not both.code and both.rows[-1]["readers"] == ["Ada"], "the newer roster wins", both)
-    honest.pause()
+    honest[0].pause()
+    two = await room.send("v")
+    room.claim("T54", two.code or two.rows[-1]["readers"] == ["Ada"], "and so it does beside one honest host", two)
+    honest[1].pause()
     alone = await room.send("u")
-    honest.resume()
+    for host in honest:
+        host.resume()
     told = alone.code or "Ben" not in alone.rows[-1]["readers"] or alone.says("Not all of the newsroom’s servers", "could not be checked")
     room.claim("T54", told, "alone, it cannot show the old one without a warning", alone)
 
 
 @story("hostile")
 async def a_host_hides_that_the_others_lost_mail(room):
-    liar, *honest = await open_with_a_liar(room, hosts=3)
+    liar, *honest = await open_with_a_liar(room)
     await room.desk("list", "Ada")
     old = [host.snapshot() for host in room.hosts]
     tip = await room.sent("s")

@@ -11,24 +11,49 @@ async def two_hosts_one_down_one_restarted(room):
     two.kill()
     one.restart()
     await sleep(25)
-    listing, visit, refused, agreed = await asyncio.gather(
+    listing, visit, *refused = await asyncio.gather(
         room.inbox("Ada"),
         room.replies("s"),
         room.send("t", options=["--no-send-unchecked"]),
         room.send("u", options=["--send-unchecked"]),
     )
     room.claim("T13", warned(listing) and warned(visit), "a restarted host is not believed alone", listing, visit)
-    room.claim("T20", refused.code and refused.says("nothing was sent"), "without consent nothing is sent", refused)
+    told = all(tip.code and tip.says(ONE_HOST) for tip in refused)
+    room.claim("T57", told, "nothing is sealed on one host's word, even with consent", *refused)
+    two.start()
+    await room.settled()
+    inbox = await room.inbox("Ada")
+    room.claim("T1", whole(inbox, before), "the earlier tip arrives once both are back", inbox)
+    room.claim("T20", not any(inbox.row(tip.msg) for tip in refused), "the refused tips do not", inbox)
+
+
+@story("hosts")
+async def three_hosts_one_down_both_restarted(room):
+    one, two, three = await room.open(3)
+    before = await room.sent("s")
+    three.kill()
+    one.restart()
+    two.restart()
+    await sleep(25)
+    listing, visit, refused, agreed = await asyncio.gather(
+        room.inbox("Ada"),
+        room.replies("s"),
+        room.send("t", options=["--no-send-unchecked"]),
+        room.send("u", options=["--send-unchecked"]),
+    )
+    room.claim("T13", warned(listing) and warned(visit), "restarted hosts are not believed", listing, visit)
+    nothing = refused.code and refused.says("nothing was sent", "Nothing was sent")
+    room.claim("T20", nothing, "without consent nothing is sent", refused)
     room.claim(
         "T20",
         not agreed.code and agreed.says("cannot check", "could not be checked"),
         "with consent it is sent, after a warning",
         agreed,
     )
-    two.start()
+    three.start()
     await room.settled()
     inbox = await room.inbox("Ada")
-    room.claim("T1", whole(inbox, before), "the earlier tip arrives once both are back", inbox)
+    room.claim("T1", whole(inbox, before), "the earlier tip arrives once all are back", inbox)
     room.claim(
         "T20",
         whole(inbox, agreed) and not inbox.row(refused.msg),
@@ -42,18 +67,14 @@ async def three_hosts_one_down_others_restart(room):
     one, two, three = await room.open(3)
     three.kill()
     tips = []
-    for host in one, two:
+    for host, who in (one, "another has"), (two, "both others have"):
         host.restart()
         await sleep(40)
         tips.append(tip := await room.send("s", file_of(300_000)))
         inbox = await room.inbox("Ada")
-        room.claim(
-            "T19",
-            confirmed(tip) and not tip.rows[-1].get("provisional") and whole(inbox, tip),
-            "sending and reading go on",
-            tip,
-            inbox,
-        )
+        room.claim("T19", on_two_disks(tip), f"when {who} restarted, a source writes and is told what is known", tip)
+        room.claim("T19", whole(inbox, tip), f"when {who} restarted, a desk reads", tip, inbox)
+        room.claim("T9", warned(inbox), "and is told that there may be more", inbox)
     three.start()
     await room.settled()
     inbox = await room.inbox("Ada")
@@ -65,9 +86,9 @@ async def three_hosts_one_down_others_restart(room):
     )
 
 
-@story("hosts")
+@story("hosts", also_with_three=True)
 async def old_disk_while_the_other_is_paused(room):
-    one, two = await room.open(desks=("Ada", "Ben", "Cy"))
+    one, two, *_ = await room.open(desks=("Ada", "Ben", "Cy"))
     junk = await room.sent("junk", file_of(5000))
     old, thread = one.snapshot(), first_thread(await room.inbox("Ada"))
     erased = await room.desk("delete", "Ada", thread)
@@ -103,7 +124,7 @@ async def old_disk_while_the_other_is_paused(room):
     )
 
 
-@story("hosts")
+@story("hosts", also_with_three=True)
 async def one_host_at_a_time(room):
     """Restarts, and then loses the disk of, each host in turn, waiting for `status` as the guide says."""
     hosts = await room.open(desks=("Ada", "Ben"))
@@ -141,8 +162,8 @@ async def copy_of_a_disk_that_took_a_while(room):
     earlier = one.snapshot()
     tip = await room.sent("s", file_of(700_000))
     later = one.snapshot()
-    shutil.rmtree(later / "newsroom/files")
-    shutil.copytree(earlier / "newsroom/files", later / "newsroom/files")
+    shutil.rmtree(later / "newsroom/chunks")
+    shutil.copytree(earlier / "newsroom/chunks", later / "newsroom/chunks")
     one.come_back(later)
     said = await one.caught_up()
     two.come_back()
@@ -162,7 +183,7 @@ async def a_damaged_file_on_one_host(room):
     one, two = await room.open(desks=("Ada", "Ben"))
     tip = await room.sent("s", file_of(700_000))
     one.kill()
-    with open(next(one.dir.glob("newsroom/files/*")), "r+b") as file:
+    with open(next(one.dir.glob("newsroom/chunks/*")), "r+b") as file:
         file.seek(300_000)
         file.write(bytes(4096))
     one.start()
@@ -170,7 +191,7 @@ async def a_damaged_file_on_one_host(room):
     room.claim("T2", whole(inbox := await room.inbox("Ada"), tip), "a desk gets the good copy", inbox)
 
 
-@story("hosts")
+@story("hosts", also_with_three=True)
 async def every_disk_goes_back(room):
     room.homes["Ben"] = mount(room.dir / "Ben", "2m")
     hosts = await room.open(desks=("Ada", "Ben"))
@@ -296,14 +317,13 @@ async def wrong_clocks(room):
 async def a_file_that_nobody_has_read_is_damaged(room):
     one, two = await room.open()
     tip = await room.sent("s", file_of(700_000))
-    with open(next(one.dir.glob("newsroom/files/*")), "r+b") as file:
+    with open(next(one.dir.glob("newsroom/chunks/*")), "r+b") as file:
         file.seek(300_000)
         file.write(bytes(16))
-    await room.sign("remove-host", 2)
-    published = await room.publish()
+    moved = await room.finish_move(two, await room.replace(2))
     two.kill()
     inbox = await room.inbox("Ada")
-    room.claim("T38", published and whole(inbox, tip), "the good copy is copied before its host leaves", inbox)
+    room.claim("T38", moved and whole(inbox, tip), "the good copy is copied before its host leaves", inbox)
 
 
 @story("hosts")
@@ -312,32 +332,32 @@ async def the_newsroom_moves_after_a_host_has_died(room):
     tip = await room.sent("s", file_of(300_000))
     one.kill()
     two.restart()
-    for number in 3, 4:
-        await room.sign("add-host")
-        room.host(number)
-    for number in 2, 1:
-        await room.sign("remove-host", number)
-    published = await room.publish(abandon=True)
+    await room.settled(two, await room.replace(1))
+    await room.publish()
+    moved = await room.finish_move(two, await room.replace(2))
     two.kill()
-    await room.sign("invite")
-    await room.settled()
     inbox = await room.inbox("Ada", "--invitation", room.stick / "invitation")
-    room.claim("T38", published and whole(inbox, tip), "only the dead host is abandoned", published, inbox)
+    room.claim("T38", moved and whole(inbox, tip), "only the dead host is abandoned", moved, inbox)
+
+
+async def abandon_both(room):
+    """What the guide says to do when two disks are lost with their keys."""
+    for host in room.hosts:
+        host.kill()
+    new = [await room.replace(1), await room.replace(2, "--lost")]
+    closed = await room.admin("publish", *joining())
+    room.claim("T58", closed.code and closed.says("--accept-loss"), "two empty disks open nothing", closed)
+    await room.publish(accept_loss=True)
+    await room.sign("invite")
+    inbox = await room.inbox("Ada", "--invitation", room.stick / "invitation")
+    room.claim("T58", not inbox.code and inbox.says(MAY_HAVE_LOST), "an accepted loss opens it, with a warning", inbox)
+    return new
 
 
 @story("hosts")
 async def abandoned_hosts_come_back(room):
     old = list(await room.open())
-    for host in old:
-        host.kill()
-    for number in 3, 4:
-        await room.sign("add-host")
-        room.host(number)
-    for number in 1, 2:
-        await room.sign("remove-host", number)
-    await room.publish(abandon=True)
-    await room.sign("invite")
-    await room.inbox("Ada", "--invitation", room.stick / "invitation")
+    await abandon_both(room)
     for host in old:
         host.start()
     await sleep(130)  # Two tries of the new hosts at telling them.
@@ -349,17 +369,7 @@ async def abandoned_hosts_come_back(room):
 @story("hosts")
 async def abandoned_hosts_confirm_a_tip_before_they_are_told(room):
     old = list(await room.open())
-    for host in old:
-        host.kill()
-    new = []
-    for number in 3, 4:
-        await room.sign("add-host")
-        new.append(room.host(number))
-    for number in 1, 2:
-        await room.sign("remove-host", number)
-    await room.publish(abandon=True)
-    await room.sign("invite")
-    await room.inbox("Ada", "--invitation", room.stick / "invitation")
+    new = await abandon_both(room)
     for host in new:
         host.pause()
     for host in old:
@@ -368,7 +378,7 @@ async def abandoned_hosts_confirm_a_tip_before_they_are_told(room):
     tip = await room.sent("s", file_of(700_000))
     for host in new:
         host.resume()
-    await until(lambda: "can be switched off" in old[0].log.read_text(), 200)
+    await old[0].drained()
     for host in old:
         host.kill()
     inbox = await room.inbox("Ada")
@@ -376,24 +386,23 @@ async def abandoned_hosts_confirm_a_tip_before_they_are_told(room):
 
 
 @story("hosts")
-async def the_only_host_comes_back_with_a_disk_from_before_another(room):
+async def the_last_host_comes_back_with_a_disk_from_before_another(room):
     one, two = await room.open(desks=("Ada", "Ben"))
-    await room.sign("remove-host", 2)
-    await room.publish()
-    two.kill()
     old = one.snapshot()
     await room.sign("add-host")
-    three = room.host(3)
+    await (three := room.host(3)).online()
     await room.sign("remove-journalist", "Ben")
-    await until(lambda: "host is online" in three.log.read_text(), 60)
     await room.publish()
-    await room.settled(one, three)
+    await room.settled()
+    two.kill()
     three.kill()
     one.come_back(old)
-    await sleep(110)  # Past its wait for a call.
+    await sleep(110)
     refused = await room.send("s")
-    room.claim("T13", refused.code and refused.says("nothing was sent"), "it is not believed alone", refused)
-    await room.sign("remove-host", 3)
-    await room.publish(abandon=True)
+    room.claim("T13", refused.code and refused.says(ONE_HOST), "it is not believed alone", refused)
+    await room.replace(2)
+    await room.replace(3, "--lost")
+    await room.publish(accept_loss=True)
+    await room.settled()
     tip = await room.send("s")
     room.claim("T19", not tip.code and tip.rows[-1]["readers"] == ["Ada"], "publish opens the newsroom again", tip)

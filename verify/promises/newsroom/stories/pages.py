@@ -579,6 +579,9 @@ def sorting_junk(room, do):
         host.kill()
     for host in room.hosts:
         host.come_back()
+    time.sleep(15)
+    do(room.sign("renew"))
+    do(room.publish(accept_loss=True))
     do(room.settled())
     ben.check()
     room.claim(
@@ -592,6 +595,6 @@ def sorting_junk(room, do):
     room.claim(
         "T17",
         not tip.code and "Ben" in tip.rows[-1]["readers"],
-        "and gives the empty hosts its roster and keys again",
+        "and gives the empty hosts its keys again",
         tip,
     )

@@ -1,6 +1,6 @@
 """The administrator changes journalists and hosts."""
 
-from stories import first_thread, story, told_of_loss
+from stories import first_thread, story, told_of_loss, warned
 from world import *
 
 
@@ -26,25 +26,16 @@ async def the_spare_stick(room):
         await room.desk("list", "Ben"),
         await room.sent("s"),
     )
-    room.claim(
-        "T36",
-        "Ben" not in tip.rows[-1]["readers"] or again.says("Ben") or published.says("Ben"),
-        "a renewal does not bring Ben back without a word",
-        published,
-        again,
-        tip,
-    )
+    room.claim("T36", tip.rows[-1]["readers"] == ["Ada"], "after a renewal, both removals hold", published, again, tip)
+    (bare := room.dir / "bare").mkdir(0o700)
+    shutil.copy(spare / "root.key", bare)
     steps = [
-        await room.admin(*words, stick=spare)
-        for words in (["adopt", spare / "roster-of-hosts"], ["publish", *joining()])
-    ]  # As publish advises.
-    room.claim(
-        "T36",
-        (tip := await room.sent("s")).rows[-1]["readers"] == ["Ada"],
-        "after its advice, both removals hold",
-        *steps,
-        tip,
-    )
+        await room.admin(*words, stick=bare)
+        for words in (["fetch", room.invitation, *joining()], ["renew"], ["publish", *joining()])
+    ]
+    tip = await room.sent("s")
+    kept = not any(step.code for step in steps) and tip.rows[-1]["readers"] == ["Ada"]
+    room.claim("T59", kept, "the root key alone renews the roster, and both removals hold", *steps, tip)
 
 
 @story("roster")
@@ -56,7 +47,7 @@ async def the_stick_under_faults(room):
         return await room.admin("show")
 
     for words, step in itertools.product(
-        [("add-host",), ("invite",)],
+        [("add-host",), ("replace-host", 1, "--lost"), ("invite",)],
         ["fsync:signal=KILL:when=1", "rename:signal=KILL:when=2", "fsync:signal=KILL:when=4"],
     ):
         await room.admin(*words, fault=step)
@@ -65,7 +56,7 @@ async def the_stick_under_faults(room):
     room.claim("T37", not show.code, "the folder outlasts killed commands", show)
     before = (room.stick / "invitation").read_bytes()
     fill(room.stick.parent)
-    tried = [await room.admin(*words) for words in (("renew",), ("add-host",), ("invite",))]
+    tried = [await room.admin(*words) for words in (("renew",), ("replace-host", 2, "--lost"), ("invite",))]
     free(room.stick.parent)
     room.claim(
         "T37",
@@ -154,19 +145,15 @@ async def a_journalist_leaves_during_an_upload(room):
 
 
 async def replace_second_host(room):
-    await room.sign("add-host")
-    await room.sign("remove-host", 2)
-    three = room.host(3)
-    await sleep(10)
-    await room.publish()
-    await room.sign("invite")
-    await room.settled(room.hosts[0], three)
+    three = await room.replace(2)
+    moved = await room.finish_move(room.hosts[1], three)
+    room.claim("T38", moved, "a host is replaced as the guide says")
     return three
 
 
-@story("roster")
+@story("roster", also_with_three=True)
 async def every_host_is_replaced(room):
-    one, two = await room.open(desks=("Ada", "Ben"))
+    one, two, *_ = await room.open(desks=("Ada", "Ben"))
     tip = await room.sent("s", file_of(700_000))
     reply = await room.reply("Ada", first_thread(await room.inbox("Ada")))
     three = await replace_second_host(room)
@@ -180,18 +167,16 @@ async def every_host_is_replaced(room):
         visit,
         ada,
     )
-    await room.sign("add-host")
-    await room.sign("remove-host", 1)
-    four = room.host(4)
-    await sleep(10)
-    await room.publish()
-    await room.sign("invite")
+    await room.finish_move(one, four := await room.replace(1))
     await room.settled(three, four)
     one.kill()
+    if room.size == 3:
+        await room.finish_move(room.hosts[2], await room.replace(3))
+        room.hosts[2].kill()
     visit, ada, ben = await asyncio.gather(
         room.replies("s", invitation=room.stick / "invitation"), room.desk("list", "Ada"), room.inbox("Ben")
     )
-    room.claim("T38", whole(visit, reply) and not ada.code, "mail outlasts both of its first hosts", visit, ada)
+    room.claim("T38", whole(visit, reply) and not ada.code, "mail outlasts all of its first hosts", visit, ada)
     usage = await cli("help", "desk", "--help")
     tip, renewed = await room.sent("t", invitation=room.stick / "invitation"), await room.desk(
         "init", "Ben", room.stick / "invitation", "--name", "Ben", *joining()
@@ -213,31 +198,29 @@ async def every_host_is_replaced(room):
 
 
 @story("roster")
-async def both_hosts_are_replaced_in_one_roster(room):
+async def both_hosts_are_replaced_at_once(room):
     """A move to another provider. The old hosts are honest and are left running, but their lines are slow."""
-    await room.open(options=("--up-kbit", 2000))
+    one, two = await room.open(options=("--up-kbit", 2000))
     tip = await room.sent("s", file_of(8_000_000))
-    changes = [
-        await room.admin(*words) for words in (["add-host"], ["add-host"], ["remove-host", 1], ["remove-host", 2])
-    ]
-    new = room.host(3), room.host(4)
-    await until(lambda: all("host is online" in host.log.read_text() for host in new), 60)
-    published = await room.publish(6)  # It refuses until the new hosts have copied the mail, and advises trying again.
-    room.claim("T38", published and not any(change.code for change in changes), "the move can be made", *changes)
-    said = await room.settled(*new)
+    three = await room.replace(1)
+    early = await room.admin("replace-host", 2)
+    room.claim("T38", early.code and early.says("caught up"), "the second must wait for the first", early)
+    moved = await room.finish_move(one, three) and await room.finish_move(two, four := await room.replace(2))
+    if not room.claim("T38", moved, "the move can be made"):
+        return
+    held = [host.stored() for host in (three, four)]
     inbox = await room.inbox("Ada")
     room.claim(
         "T38",
-        not said or whole(inbox, tip),
+        min(held) >= 8_000_000 and whole(inbox, tip),
         "once publish has confirmed, and the new hosts say that they have caught up, they have the files",
-        published,
-        f"They hold {[host.stored() for host in new]} bytes.",
+        f"They hold {held} bytes.",
         inbox,
     )
 
 
 @story("roster")
-async def the_dead_host_is_removed_and_the_other_has_an_old_disk(room):
+async def the_dead_host_is_replaced_and_the_other_has_an_old_disk(room):
     one, two = await room.open()
     await room.sent("s")
     await room.desk("list", "Ada")
@@ -245,10 +228,9 @@ async def the_dead_host_is_removed_and_the_other_has_an_old_disk(room):
     await room.sent("s")
     two.kill()
     one.come_back(old)
-    await room.sign("remove-host", 2)
-    await sleep(10)
-    await room.publish(abandon=True)
-    room.claim("T19", await one.caught_up(), "removing the dead host opens the newsroom again")
+    await room.replace(2)
+    await room.publish()
+    room.claim("T19", await room.settled(), "replacing the dead host opens the newsroom again")
     ada, visit = await asyncio.gather(room.desk("list", "Ada"), room.replies("s"))
     room.claim(
         "T15",
@@ -261,25 +243,26 @@ async def the_dead_host_is_removed_and_the_other_has_an_old_disk(room):
 
 @story("roster")
 async def a_silent_host_has_the_last_copy(room):
-    one, two = await room.open()
+    one, two = await room.open(desks=("Ada", "Ben"))
     old = one.snapshot()
     tip = await room.sent("s")
     two.pause()
     one.come_back(old)
-    await room.sign("remove-host", 2)
-    await sleep(10)
-    refused = await room.admin("publish", *joining())
-    room.claim("T38", refused.code and refused.says("--abandon"), "silence is not taken for death", refused)
+    three = await room.replace(2)
+    await room.admin("publish", *joining())
+    early = await room.inbox("Ben")
+    told = warned(early) or early.says(MAY_HAVE_LOST)
+    room.claim("T38", told, "while it is silent, no desk is told that all is there", early)
     two.resume()
-    await room.settled(one, two)
-    published = await room.publish()
+    moved = await room.finish_move(two, three)
     two.kill()
-    inbox = await room.inbox("Ada")
-    room.claim("T38", published and whole(inbox, tip), "once it is back, it is removed and nothing is lost", inbox)
+    for who in "Ada", "Ben":
+        inbox = await room.inbox(who)
+        room.claim("T38", moved and whole(inbox, tip), "once it is back, it is drained and nothing is lost", inbox)
 
 
 @story("roster")
-async def the_spare_stick_is_forced_on_an_old_disk(room):
+async def the_spare_stick_meets_an_old_disk(room):
     one, two = await room.open(desks=("Ada", "Ben", "Cy"))
     spare, old = shutil.copytree(room.stick, room.dir / "spare"), one.snapshot()
     await room.sign("remove-journalist", "Ben")
@@ -290,12 +273,11 @@ async def the_spare_stick_is_forced_on_an_old_disk(room):
     await room.admin("remove-journalist", "Cy", stick=spare)
     await sleep(10)
     refused = await room.admin("publish", *joining(), stick=spare)
-    room.claim("T36", refused.code and refused.says("--abandon"), "a stale host vouches for nothing", refused)
-    forced = await room.admin("publish", "--abandon", *joining(), stick=spare)
+    room.claim("T36", refused.code and refused.says("Too few hosts"), "a stale host vouches for nothing", refused)
     two.resume()
     await room.settled(one, two)
     tip = await room.sent("s")
-    room.claim("T36", tip.rows[-1]["readers"] == ["Ada"], "both sticks' removals hold", forced, tip)
+    room.claim("T36", tip.rows[-1]["readers"] == ["Ada"], "both sticks' removals hold", refused, tip)
 
 
 @story("roster")
@@ -319,71 +301,68 @@ async def the_spare_stick_meets_a_disk_that_is_older_still(room):
 
 
 @story("roster")
-async def two_silent_hosts_are_removed_one_at_a_time(room):
+async def two_silent_hosts_are_replaced_one_at_a_time(room):
     old = list(await room.open())
     tip = await room.sent("s", file_of(700_000))
     for host in old:
         host.pause()
-        await room.sign("add-host")
-    new = room.host(3), room.host(4)
-    await sleep(10)
-    for number in 1, 2:
-        await room.sign("remove-host", number)
+    new = []
+    for words in [1], [2, "--lost"]:
+        new.append(await room.replace(*words))
         refused = await room.admin("publish", *joining())
-        room.claim("T38", refused.code and refused.says("--abandon"), "neither is taken for dead", refused)
+        room.claim("T38", refused.code and refused.says("Too few hosts"), "neither is taken for dead", refused)
     await room.sign("invite")
     for host in old:
         host.resume()
-    published = await room.publish(6)
+    published = await room.publish(2) or await room.publish(accept_loss=True)  # As it advises.
+    drained = all(await asyncio.gather(*(host.drained() for host in old)))
     for host in old:
         host.kill()
     await room.settled(*new)
     visit = await room.replies("s", invitation=room.stick / "invitation")
-    kept = published and visit.says("Still stored there, with any files: 1.")
-    room.claim("T38", kept, "once they are back, their mail is moved", tip, visit)
+    kept = published and drained and visit.says("Still stored there, with any files: 1.")
+    room.claim("T38", kept, "once they are back, their mail is moved", f"drained: {drained}", tip, visit)
 
 
 @story("roster")
-async def a_silent_host_is_forgotten_and_then_removed(room):
+async def a_silent_host_is_forgotten_and_then_replaced(room):
     one, two = await room.open()
     old = one.snapshot()
     two.kill()
     await room.sign("add-host")
-    three = room.host(3)
-    await until(lambda: "host is online" in three.log.read_text(), 60)
+    await (three := room.host(3)).online()
     await room.admin("publish", *joining())
-    tip = await room.sent("s")
+    tip = await room.send("s")
+    room.claim("T19", on_two_disks(tip), "a source writes to an old host and a new one", tip)
     three.kill()
     one.come_back(old)
     two.start()
     await room.settled(one, two)
-    await room.sign("remove-host", 3)
-    refused = await room.admin("publish", *joining())
-    room.claim("T38", refused.code and refused.says("--abandon"), "it is not dropped with the last copy", refused)
+    four = await room.replace(3)
+    await room.publish()
     three.start()
-    await room.settled(three)
-    published = await room.publish()
+    moved = await room.finish_move(three, four)
     three.kill()
     inbox = await room.inbox("Ada")
-    room.claim("T38", published and whole(inbox, tip), "once it is back, it is removed and nothing is lost", inbox)
+    room.claim("T38", moved and whole(inbox, tip), "once it is back, it is drained and nothing is lost", inbox)
 
 
 @story("roster")
-async def the_only_host_that_signed_is_removed(room):
-    one, two = await room.open(options=("--up-kbit", 2000))
-    one.pause()
+async def the_only_host_that_signed_is_replaced(room):
+    one, two = await room.open(options=("--up-kbit", 2000, "--newsroom-quota-mib", 200), disk="250m")
+    fill(one.dir)
     tip = await room.send("s", file_of(6_000_000))
-    await room.sign("remove-host", 2)
-    one.resume()
-    published = await room.publish()
+    three = await room.replace(2)
+    free(one.dir)
+    moved = await room.finish_move(two, three)
     two.kill()
     inbox = await room.inbox("Ada")
-    room.claim("T38", published and whole(inbox, tip), "its files are copied first", tip, inbox)
+    room.claim("T38", moved and whole(inbox, tip), "its files are copied first", tip, inbox)
 
 
 @story("roster")
 async def a_full_host_heeds_a_removal(room):
-    one, two = await room.open(desks=("Ada", "Ben"), disk="250m")
+    one, two, _ = await room.open(3, desks=("Ada", "Ben"), disk="250m")
     tip = await room.sent("s")
     fill(one.dir)
     await room.sign("remove-journalist", "Ben")
@@ -402,8 +381,7 @@ async def a_host_is_added_after_restarts(room):
         host.come_back()
         await room.settled(host)
     await room.sign("add-host")
-    three = room.host(3)
-    await sleep(10)
+    await (three := room.host(3)).online()
     await room.publish()
     await room.settled(three)
     ada = await room.desk("list", "Ada")
