@@ -14,7 +14,7 @@ class Administrator:
         self.busy = asyncio.Lock()
 
     async def change_roster(self, delay):
-        """Removes and adds one journalist in turn, or changes the retention."""
+        """Removes one journalist and adds their new desk in turn, or changes the retention."""
         await asyncio.sleep(delay)
         async with self.busy:
             if self.random.random() < 0.25:
@@ -23,6 +23,8 @@ class Administrator:
                 await self.set_visitor(not self.visitor_listed)
 
     async def set_visitor(self, listed):
+        if listed:
+            await self.visitor.make_next_desk()
         change = ("add-journalist", self.visitor.card) if listed else ("remove-journalist", self.visitor.name)
         await self._change(listed, *change)
 
@@ -33,20 +35,20 @@ class Administrator:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir(mode=0o700)
         async with self.busy:
-            added = await self._sign("add-host")
-            await self._sign("remove-host", host.key_number)
+            added = await self._sign("replace-host", host.key_number, "--seized")
             host.key_number = re.search(r"--newsroom-host .*host-(\d+)\.key", added)[1]
             host.start()
-            await self.publish("--abandon")
+            await self.publish()
             await self._sign("invite")
 
-    async def publish(self, *flags):
+    async def publish(self):
         """Until it says that all hosts have the roster."""
         for _ in range(PUBLISH_TRIES):
-            result = await self.commands.run("newsroom", "publish", *flags, *self.commands.admin, *self.commands.join)
+            result = await self.commands.run("newsroom", "publish", *self.commands.admin, *self.commands.join)
             self.record.add("publish", who="administrator", calm=False, **result)
             if re.search(r"(\d) of \1 hosts", result["out"]):
                 return
+            await asyncio.sleep(3)
 
     async def _change(self, visitor_listed, *change):
         began = self.record.now()

@@ -104,13 +104,21 @@ class Journalist(Person):
         super().__init__(*arguments)
         self.deletes = deletes
         self.data = ["--data", self.commands.folder / "desks" / self.name]
+        self.newest = self.data
         self.threads = {}
 
     async def make_desk(self):
-        command = ["desk", "init", self.commands.invitation, "--name", self.name, *self.data, *self.commands.join]
+        command = ["desk", "init", self.commands.invitation, "--name", self.name, *self.newest, *self.commands.join]
         self.card = (await self.commands.must(*command)).strip()
 
+    async def make_next_desk(self):
+        """A removal is final. The new desk is used from the next listing on."""
+        self.newest, self.card = ["--data", self.newest[1].with_name(self.newest[1].name + "+")], None
+        await self.make_desk()
+
     async def act(self):
+        if self.card and self.data is not self.newest:
+            self.data, self.threads = self.newest, {}
         await self.list()
         for _ in range(2):
             if self.threads and not self.stopping:
@@ -133,7 +141,8 @@ class Journalist(Person):
                 for row in rows
                 for letter in self.threads[row["id"]]
             ]
-        self.record.add("list", who=self.name, calm=self.calm, letters=letters, **result | {"out": ""})
+        about = {"desk": self.data[1].name, "letters": letters}
+        self.record.add("list", who=self.name, calm=self.calm, **about, **result | {"out": ""})
 
     async def list_until_downloading(self):
         """Kills a listing once a megabyte of some files has arrived, and records what the desk then holds."""

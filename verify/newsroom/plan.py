@@ -15,7 +15,7 @@ from scripted import Script
 
 ROUTERS = 12
 SOURCES = 5
-# Ada and Ben work throughout, Cy is removed and added again, and Dee fetches nothing until the end.
+# Ada and Ben work throughout, Cy is removed and comes back with a new desk, and Dee fetches nothing until the end.
 STAFF, VISITOR = ["Ada", "Ben", "Dee"], "Cy"
 RECOVERY_S = 120
 
@@ -59,8 +59,8 @@ async def set_up(commands, hosts, desks, administrator):
     await asyncio.gather(*(desk.make_desk() for desk in desks))
     for desk in desks:
         await commands.must("newsroom", "add-journalist", desk.card, *commands.admin)
-    await asyncio.gather(*(host.await_caught_up(RECOVERY_S) for host in hosts))
     await administrator.publish()
+    await asyncio.gather(*(host.await_caught_up(RECOVERY_S) for host in hosts))
     for host in hosts:  # The oldest disk that a host can come back with has no prekeys yet.
         host.kill()
         host.back_up()

@@ -194,6 +194,8 @@ def what_a_desk_erased_stays_gone(history):
 def only_its_owner_erases_from_a_desk(history):
     for desk in history.desks:
         for before, after in itertools.pairwise(history.listings_of(desk)):
+            if before.get("desk") != after.get("desk"):
+                continue
             gone = set(shown(before)) - set(shown(after))
             for command in history.kinds["delete"]:
                 between = command["who"] == desk and before["ended"] < command["began"] < after["began"]

@@ -80,19 +80,21 @@ class Script:
         await asyncio.gather(self.ada.list(), self.ben.list(), *(source.visit() for source in self.sources))
 
     async def _send_through_a_stale_host(self):
-        """The only host that runs has a roster that names someone who has been removed."""
+        """All hosts have stopped. One comes back with a roster that names someone who has been removed."""
         stale, others = self.hosts[0], self.hosts[1:]
+        early, late = others[:-1], others[-1:]  # One host alone is never believed, so of three, two come back.
         stale.back_up_while_paused()
         await self.administrator.set_visitor(listed=False)
         began = self.record.now()
         for host in self.hosts:
             host.kill()
         stale.restore()
-        stale.start()
-        await asyncio.sleep(25)  # For its first 20 s, a host answers nobody but other hosts.
+        for host in stale, *early:
+            host.start()
+        await asyncio.sleep(25)
         await asyncio.gather(*(source.send(sizes=[SMALL]) for source in self.sources))
         await self.visitor.list()
-        await asyncio.gather(self._start(others), self.visitor.list())
+        await asyncio.gather(self._start(late), self.visitor.list())
         self._record_fault("old_disk", [stale], began)
         self._record_fault("kill", others, began)
 

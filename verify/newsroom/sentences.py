@@ -1,7 +1,7 @@
 """The words by which the judge knows what a person was told. The self-test checks that the programs still use them."""
 
 TWO_COPIES = ("Sent. Two of the newsroom’s servers have confirmed it", "Sent. Two hosts have confirmed it")
-ONE_COPY = ("Sent, but only one",)
+ONE_COPY = ("Sent, but only one", "Sent. It is on two disks, not yet confirmed")
 REPLY_KEPT = ("it has been kept, and will be sent whenever this desk fetches",)
 NOT_SENT = ("Nothing was sent", "nothing was sent", "was not sent", "have refused yours", "refused the message")
 READERS = ("only these people can open it: ",)
@@ -18,7 +18,7 @@ ERASED_ON_HOSTS = ("The hosts have erased it too",)
 NOTHING_DELETED = ("so nothing was deleted",)
 FILES_MISSING = ("Some files could not be fetched", "Some files have not been fetched")
 FILES_DELETED = ("This reply’s files have been deleted",)
-MAY_HAVE_LOST = ("they may have lost messages and replies",)
+MAY_HAVE_LOST = ("may have lost messages and replies",)
 NOTICE = ("Something may be waiting",)
 REPLIES_HIDDEN = ("Some replies are not shown",)
 NOT_A_READER = ("You are not in the newsroom’s roster", "Messages that this desk could not open")
@@ -31,7 +31,7 @@ NEVER_TRUE = (
     "something that the newsroom has not signed",
     "keys in your name that this copy of your desk did not publish",
     "has been out of date since",
-    "A file changed while it was being sent",
+    "A file has changed since it was attached",
 )
 
 # True during a fault, and to be gone after it.

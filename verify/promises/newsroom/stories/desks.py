@@ -558,3 +558,11 @@ async def a_reply_is_deleted_before_a_colleague_has_it(room):
     ada, ben = await room.inbox("Ada"), await room.inbox("Ben")
     missing = [any(row["reply_missing"] for row in inbox.rows) for inbox in (ada, ben)]
     room.claim("T7", missing == [False, True], "only the colleague is shown that a reply is missing", ada, ben)
+
+
+@story("desks")
+async def a_script_does_not_consent(room):
+    await room.open()
+    tip, inbox = await room.send("s", options=["--no-small-network"]), await room.inbox("Ada")
+    refused = tip.code and tip.says("Nothing was sent") and tip.says("add --small-network")
+    room.claim("T60", refused and not inbox.rows, "on a small network nothing is sent without consent", tip, inbox)
