@@ -5,6 +5,16 @@ from world import *
 
 
 @story("desks")
+async def a_source_waits_before_calling(room):
+    hosts = await room.open()
+    sending = asyncio.ensure_future(room.send("s", file_of(5000), options=["--wait"], limit=300 + HUNG_S))
+    await until(lambda: sending.done() or any(host.stored() for host in hosts), 300 + HUNG_S)
+    called, tip = now(), await sending
+    waited = called - tip.since
+    room.claim("T61", confirmed(tip) and 30 <= waited <= 360, "the call comes 30 s to 5 minutes late", waited, tip)
+
+
+@story("desks")
 async def a_backup_is_restored(room):
     await room.open()
     fetched = await room.sent("s", file_of(300_000))
