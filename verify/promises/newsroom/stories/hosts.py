@@ -18,7 +18,7 @@ async def two_hosts_one_down_one_restarted(room):
         room.send("u", options=["--send-unchecked"]),
     )
     room.claim("T13", warned(listing) and warned(visit), "a restarted host is not believed alone", listing, visit)
-    told = all(tip.code and tip.says(ONE_HOST) for tip in refused)
+    told = all(tip.code and tip.says(*NOT_BELIEVED) for tip in refused)
     room.claim("T57", told, "nothing is sealed on one host's word, even with consent", *refused)
     two.start()
     await room.settled()
@@ -399,7 +399,7 @@ async def the_last_host_comes_back_with_a_disk_from_before_another(room):
     one.come_back(old)
     await sleep(110)
     refused = await room.send("s")
-    room.claim("T13", refused.code and refused.says(ONE_HOST), "it is not believed alone", refused)
+    room.claim("T13", refused.code and refused.says(*NOT_BELIEVED), "it is not believed alone", refused)
     await room.replace(2)
     await room.replace(3, "--lost")
     await room.publish(accept_loss=True)
