@@ -99,6 +99,6 @@ async def manners():
     fact(
         "local-only",
         "TCP ports",
-        [line.split()[3] for line in listening.splitlines() if "127.0.0.1" not in line.split()[3]],
+        [at for line in listening.splitlines() if not ("127.0.0.1" in (at := line.split()[3]) or "[::1]:" in at)],
         [],
     )
