@@ -325,18 +325,29 @@ async def two_silent_hosts_are_replaced_one_at_a_time(room):
 
 
 @story("roster")
-async def a_silent_host_is_forgotten_and_then_replaced(room):
-    one, two = await room.open()
-    old = one.snapshot()
+async def a_host_is_added_while_one_of_two_is_down(room):
+    _, two = await room.open()
     two.kill()
     await room.sign("add-host")
-    await (three := room.host(3)).online()
+    await room.host(3).online()
     await room.admin("publish", *joining())
     tip = await room.send("s")
-    room.claim("T19", on_two_disks(tip), "a source writes to an old host and a new one", tip)
+    room.claim("T19", not tip.code, "a source writes to the old host and the new one", tip)
+
+
+@story("roster")
+async def a_silent_host_is_forgotten_and_then_replaced(room):
+    one, two = await room.open()
+    old = one.snapshot(), two.snapshot()
+    await room.sign("add-host")
+    await (three := room.host(3)).online()
+    await room.publish()
+    await room.settled()
+    two.kill()
+    tip = await room.sent("s")
     three.kill()
-    one.come_back(old)
-    two.start()
+    for host, disk in zip((one, two), old):
+        host.come_back(disk)
     await room.settled(one, two)
     four = await room.replace(3)
     await room.publish()
