@@ -1,0 +1,16 @@
+# While one host is down, restarts or a new host leave a newsroom closed
+
+    Status: open
+    Test: verify/promises/newsroom/record --only three_hosts_one_down_others_restart,a_host_is_added_while_one_of_two_is_down
+
+A host that starts serves only once it has heard every other. So while one is down, two things fail that worked at 179b17f6 (T19). Both failures are explicit, nothing is lost, and they end when that host is back or replaced.
+
+| story | 179b17f6's checker required | now |
+| --- | --- | --- |
+| One of three is down, and the other two restart in turn, with their own disks | A desk reads | "The servers of the newsroom that answer have restarted". A source can still write, to two disks |
+| One of two is down, and a third is added, started and given the roster | A tip is confirmed | The same sentence, and no tip is taken: the new host counts as empty |
+
+**How it showed.** [The check of every promise](../reviews/promise-checks.md), at b0698cde, seeds 31001 and 31004. Both follow from [the store's design](../decisions/one-replicated-store.md), which counts such costs.
+Nothing that these rules named has gone, so they were not changed.
+
+**What to try.** Let a desk read what two restarted hosts hold, with "there may be more", if the danger of a stale roster or deletion can be met. In the second story `publish` could advise `replace-host`.
