@@ -92,8 +92,9 @@ def check_outcomes(h):
                     f"at {s.last.t - s.t:.1f}s",
                 )
             elif mailbox(s.to):
+                stalls = "pause" if h.has_hosts(s.to) else "pause slow-disk"  # With hosts, its own disk has no mail.
                 h.need(
-                    not got or not h.throughout("pause slow-disk", far, s.asked - 1, s.t + OUTCOME_S + 1),
+                    not got or not h.throughout(stalls, far, s.asked - 1, s.t + OUTCOME_S + 1),
                     "late-after-stopped-clocks" if got and h.blind(far, s.t + OUTCOME_S) else "handed-over-late",
                     s.msg,
                     "stored",

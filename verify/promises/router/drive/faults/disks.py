@@ -20,6 +20,8 @@ async def kill_in_write():
         for end in some:
             end.knobs[KILL], end.down = evil.randrange(1, 60), now()
             await until(lambda: end.process.poll() is not None, 20, 0.02)
+            if end.process.poll() is None:  # It wrote too little, as one whose mail is on hosts does.
+                end.down = now()
             end.knobs[KILL] = 0
             end.kill(expected=True)
             await come_back([end])
