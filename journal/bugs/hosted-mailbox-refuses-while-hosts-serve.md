@@ -5,7 +5,7 @@
 
 Senders get `mailbox_unavailable`, and the owner reads "Fewer than two mail hosts answer". Every failure is explicit, and nothing confirmed was lost. R13, R15, R16 and R45 are broken, and so is R63.
 
-**How it showed.** [The check of every promise](../reviews/promise-checks.md), at 469708a3, seed 31101, once. The machine was short of CPU, though the checker stalled for only 2 s in `clocks` and 6 s in `surge`.
+**How it showed.** [The check of every promise](../reviews/promise-checks.md), at 469708a3, seed 31101, once. Eight plans shared eight cores, which were about 70% busy. The checker stalled for 2 s in `clocks` and 6 s in `surge`.
 
 - **In `clocks`**, one mailbox confirmed nothing that was sent after 2.5 s, and at 32 s failed about 60 messages together. The first fault came at 15 s. No host was down, and each said `serving` at every look.
   The plain destination on the same router took mail throughout. The lines had 20 ms of delay, and 2 packets in 100 were echoed or garbled.

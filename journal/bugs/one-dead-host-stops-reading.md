@@ -10,7 +10,7 @@ A host that starts serves only once it has heard every other. So while one is do
 | One of three is down, and the other two restart in turn, with their own disks | A desk reads | "The servers of the newsroom that answer have restarted". A source can still write, to two disks |
 | One of two is down, and a third is added, started and given the roster | A tip is confirmed | The same sentence, and no tip is taken: the new host counts as empty |
 
-**How it showed.** [The check of every promise](../reviews/promise-checks.md), at b0698cde, seeds 31001 and 31004. Both follow from [the store's design](../decisions/one-replicated-store.md), which counts such costs.
+**How it showed.** [The check of every promise](../reviews/promise-checks.md), on seeds 31001 and 31004, and again at 469708a3. Both follow from [the store's design](../decisions/one-replicated-store.md), which counts such costs.
 Nothing that these rules named has gone, so they were not changed.
 
 **What to try.** Let a desk read what two restarted hosts hold, with "there may be more", if the danger of a stale roster or deletion can be met. In the second story `publish` could advise `replace-host`.

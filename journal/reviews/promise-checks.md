@@ -68,6 +68,58 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 7c9ed3b5 | router, the 18 default plans | 12300 | R14, R30, R45 |
 | 7c9ed3b5 | newsroom | 12301 | none |
 | 7c9ed3b5 | router: `unlisted` | 12302 | R30 |
+| 8909c2be | router, the 20 default plans | 27011 | R13, R14, R30, R42, R45, R53; R8 as a stated limit; R59 by the checker's fault |
+| 76b6124d | newsroom: three stories, to try the port | 31001 | T19; T57 by the checker's fault |
+| 76b6124d | newsroom: `roster`, stopped for lack of CPU after 17 claims | 31002 | none |
+| b0698cde | newsroom: `load3`, with two sources | 31003 | none |
+| b0698cde | newsroom: 18 stories | 31004 | T19; T38 by the checker's fault |
+| b0698cde | newsroom: two stories of `calendar`, one of them cut short | 31005 | T11 |
+| 469708a3 | router: eight plans, all with mail hosts | 31101 | R13, R14, R15, R16, R45; R8 and R35 by the checker's fault |
+| 469708a3 | newsroom: both loads, and 51 of 77 stories | 31102 | T11, T19 |
+
+## The replicated store and bridges, 2027-01-08
+
+469708a3 came after the last change to the product. **Its check is partial**: there were 22 minutes on eight cores. No run lost, doubled or brought back confirmed mail in a newsroom or a mailbox with hosts.
+Causes are matched by symptoms, and were not traced in the code, unless a bug's file says so.
+
+### The router at 469708a3
+
+The plans were `surge`, `storm`, `nat`, `half`, `clocks`, `dead-bootstrap`, `mail` and `unlisted`, with `--hosts`. **R30 was kept**, in 2,466 cases, as were R22 to R25. The slowest restart took 30.5 s.
+
+- **R13 and R15** in `clocks`, and **R16 and R45** in `surge`: [a mailbox refuses mail while its hosts serve](../bugs/hosted-mailbox-refuses-while-hosts-serve.md). In the surge 1,574 of 2,785 ordinary messages failed, where one in 100 may.
+- **R14** in `dead-bootstrap`: a message of 150 kB to a mailbox timed out, 39 s of its wait before the first fault, while four new streams passed. It looks like [a slowed destination](../bugs/false-queues-slow-a-destination.md).
+- **R8 and R35** in `mail` were the checker's fault. That plan had never had hosts. The 17 "late" messages were confirmed within 10 s, and the two "dead" routers had not yet been killed.
+  The mended judge keeps R8 on the same record. The mend for R35 is in the recorder, and has not been run.
+
+The other default plans ran only at 8909c2be, so R18 to R20, R26 to R29, R55, R59 and R60 were not checked at 469708a3, and nor were bridges. No plan replaces a mail host, or stalls or fills its disk.
+
+### The newsroom at 469708a3
+
+- **T19**, twice: [while one host is down, restarts or a new host leave it closed](../bugs/one-dead-host-stops-reading.md).
+- **T11**: [a source is told that nothing is stored while the hosts keep their tip](../bugs/held-tip-called-gone.md).
+
+The cores were saturated, so **the loads were light**: 18 confirmed tips, 4 replies and no confirmed deletion between them, under 17 faults, with 7 lost disks. That is far from thousands of letters.
+These stories ended: all 8 of `hostile`, 18 of 19 of `hosts`, 17 of 18 of `roster`, 7 of 20 of `desks`, and 1 of 5 of `calendar`. `pages` was not started.
+So T28, T40, T42, T47 to T53, T55 and T60 to T63 were not checked, and T27 and T29 to T32 only in part.
+
+These have not yet run to their end on the store at any commit, so their port is unproved: the seven of `pages`; `a_removed_host_runs_on`; `mail_and_rosters_expire` and the two on retention; and nine of `desks`, the new `a_source_waits_before_calling` among them.
+[The second checker](../../verify/newsroom/README.md) was ported too, but only its self-test has run.
+
+### The router at 8909c2be
+
+This was before mailboxes had hosts, so R30 broke in seven plans. The machine was overloaded: samples showed a quarter to a half of its CPU time stolen, and the checker stalled for up to 18 s in a plan.
+
+- **R13, R14 and R53** [behind bridges](../bugs/bridged-messages-time-out.md), in both plans.
+- **R14** in `floodfills`: [125 streams waited while newer ones passed](../bugs/streams-wait-while-newer-pass.md). In `storm`, one message of 150 kB timed out.
+- **R42** in `two-cores`: seven of eight addresses took over 45 s, and [up to 69 s](../bugs/many-destinations-restart.md).
+- **R45** in `surge`: 736 of 2,825 ordinary messages failed, at all four routers that were never restarted. It looks like [pacing](../bugs/one-lookup-paces-a-surge.md).
+- **R59** was the checker's fault: it did not count `::1` as loopback. The mend has not been run.
+
+### Changes to the checkers
+
+[The README](../../verify/promises/README.md#what-has-changed-since-557cbaf4) lists them. Two ask less of the product than before, because the store gives those things up: T19's receipt, and T54 with two hosts.
+T57's first claim knew only one of two true reasons for a refusal. On seed 31004 a story looked under T38 for a tip that had been refused, and it now has a confirmed one to lose.
+Some stories ran twice on the store, on different commits and seeds, and none was repeated to make it pass. **Nobody else has yet read these changes.**
 
 ## 7c9ed3b5, 2027-01-06
 
