@@ -79,7 +79,7 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 
 ## The replicated store and bridges, 2027-01-08
 
-469708a3 came after the last change to the product. **Its check is partial**: there were 22 minutes on eight cores. No run lost, doubled or brought back confirmed mail in a newsroom or a mailbox with hosts.
+The product changed again after 469708a3, in links, guards, hosted mailboxes and the desk, and **no checker has run on those changes**. **The check of 469708a3 is partial**: there were 22 minutes on eight cores. No run lost, doubled or brought back confirmed mail in a newsroom or a mailbox with hosts.
 Causes are matched by symptoms, and were not traced in the code, unless a bug's file says so.
 
 ### The router at 469708a3
