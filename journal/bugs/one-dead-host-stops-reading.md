@@ -13,4 +13,6 @@ A host that starts serves only once it has heard every other. So while one is do
 **How it showed.** [The check of every promise](../reviews/promise-checks.md), on seeds 31001 and 31004, and again at 469708a3. Both follow from [the store's design](../decisions/one-replicated-store.md), which counts such costs.
 Nothing that these rules named has gone, so they were not changed.
 
-**What to try.** Let a desk read what two restarted hosts hold, with "there may be more", if the danger of a stale roster or deletion can be met. In the second story `publish` could advise `replace-host`.
+**Since then,** a2ca865b lets a desk read from two hosts that have both restarted. The first story has not been run on it.
+
+**What to try.** In the second story `publish` could advise `replace-host`.
