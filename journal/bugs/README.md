@@ -5,11 +5,14 @@ Written by `scripts/journal-index`.
 ## Open
 
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
+- [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [A source is told that nothing is stored while the hosts keep their tip](held-tip-called-gone.md)
 - [In a surge, a mailbox with hosts is read too slowly, and says that its hosts are away](hosted-mailbox-in-a-surge.md)
+- [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
@@ -19,6 +22,7 @@ Written by `scripts/journal-index`.
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
+- [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
@@ -26,6 +30,7 @@ Written by `scripts/journal-index`.
 - [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
+- [Streams that began during an outage of the floodfills time out, while newer ones pass](streams-wait-while-newer-pass.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)

@@ -16,3 +16,5 @@ Nothing that these rules named has gone, so they were not changed.
 **Since then,** a2ca865b lets a desk read from two hosts that have both restarted. The first story has not been run on it.
 
 **What to try.** In the second story `publish` could advise `replace-host`.
+
+**Since then** a desk reads from two hosts that have both restarted, and says that there may be more. `TruthfulnessTest` shows it, but the first story has not been run again on real processes. The second stands.

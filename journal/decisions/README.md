@@ -7,6 +7,7 @@ Written by `scripts/journal-index`.
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
 - [Cell sizes](cell-sizes.md)
 - [Lines that change](changing-lines.md)
+- [`./check` runs named steps](check-in-steps.md)
 - [Congestion control above the links](congestion-control.md)
 - [A crowd of strangers](crowds.md)
 - [Calling libsodium without allocating](crypto-libsodium.md)
