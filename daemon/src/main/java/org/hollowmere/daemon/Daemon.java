@@ -30,6 +30,7 @@ import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.serve.Sites;
+import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.newsroom.host.HostedNewsroom;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.host.NewsroomStatus;
@@ -63,6 +64,7 @@ public final class Daemon implements AutoCloseable {
     private final Worker disk;
     private final Mailboxes mailboxes;
     private final Upkeep upkeep;
+    private final TrafficMeter traffic;
 
     private Daemon(Settings settings, Harness harness, Deque<AutoCloseable> parts) throws Problem {
         this.parts = parts;
@@ -74,6 +76,7 @@ public final class Daemon implements AutoCloseable {
         loop.destinations().limitAddresses(role.maxAddresses());
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
+        traffic = new TrafficMeter(loop, disk, role.listed() ? directory.trafficFile() : null, settings.monthlyCap());
         new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
         LocalMemory memory = LocalMemory.of(Runtime.getRuntime().maxMemory());
         var arrivals = new Budget(memory.arrivals());
@@ -98,6 +101,7 @@ public final class Daemon implements AutoCloseable {
                         sites,
                         hostWarnings,
                         () -> mailHost.map(MailHost::state),
+                        traffic,
                         role,
                         settings.testnet()),
                 memory));
@@ -164,6 +168,7 @@ public final class Daemon implements AutoCloseable {
             loop.execute(loop.destinations()::closeAll);
             loop.execute(this::drain);
             loop.execute(upkeep::savePeers);
+            loop.execute(traffic::save);
             loop.stopped().get(DRAIN.plus(STOP_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS);
             if (!disk.finish(STOP_TIMEOUT)) throw new TimeoutException();
         } catch (ExecutionException | TimeoutException _) {
@@ -207,8 +212,8 @@ public final class Daemon implements AutoCloseable {
 
     private void openConsole(int port, Settings settings, Supplier<Optional<NewsroomStatus>> host) throws Problem {
         try {
-            parts.push(
-                    new Console(port, settings, loop, () -> mailboxes.problems().size(), host));
+            parts.push(new Console(
+                    port, settings, loop, traffic, () -> mailboxes.problems().size(), host));
             LOG.info("The console is at http://127.0.0.1:{}/", port);
         } catch (IOException e) {
             throw Apps.cannotListen(port, "--console", e);
@@ -251,7 +256,7 @@ public final class Daemon implements AutoCloseable {
         int maxTunnels = role.mayHaveDestinations() ? settings.maxTunnels() : 0;
         if (role.personal()) return RouterConfig.client(endpoint, internet, upKbit, maxTunnels);
         if (!role.listed()) return RouterConfig.hiddenServer(endpoint, internet, upKbit, maxTunnels);
-        return new RouterConfig(endpoint, internet, settings.floodfill(), upKbit, maxTunnels);
+        return new RouterConfig(endpoint, internet, settings.floodfillWithinCap(), upKbit, maxTunnels);
     }
 
     /**

@@ -279,6 +279,11 @@ public final class Links {
         context.uplink().catchUpWith(lagMillis);
     }
 
+    /** Treats the uplink as no wider than this, or than the narrowest line that links work on. */
+    public void setCeilingKbit(int kbit) {
+        context.capacity().setCeilingKbit(kbit);
+    }
+
     /** What the uplink is estimated to carry. It changes, but never exceeds the operator's limit. */
     public int capacityKbit() {
         return context.capacity().kbit();

@@ -39,6 +39,12 @@ public interface Router {
     /** Reports the driver's event-loop lag, about once a second. A router that is short of CPU refuses builds. */
     void reportLag(long millis);
 
+    /**
+     * Offers only this much of the uplink, and refuses the tunnels that do not fit. Those already accepted keep their
+     * reservations, so call it every few seconds, for the sending rate to follow as they end.
+     */
+    void limitUplink(int kbit);
+
     /** Refuses new tunnels from now on, and asks the owners of relayed tunnels to replace them. */
     void drain();
 

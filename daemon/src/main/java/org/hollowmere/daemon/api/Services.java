@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.serve.Sites;
+import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
@@ -21,5 +22,6 @@ public record Services(
         Sites sites,
         Supplier<List<String>> hostWarnings,
         Supplier<Optional<String>> mailHostState,
+        TrafficMeter traffic,
         Role role,
         boolean testnet) {}

@@ -8,7 +8,11 @@ import java.util.TreeMap;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.config.Version;
 import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.traffic.MonthlyCap;
+import org.hollowmere.daemon.traffic.Totals;
+import org.hollowmere.daemon.traffic.Traffic;
 import org.hollowmere.node.RouterLoop;
 
 /** The reply to {@code status}. It names no address and no path. */
@@ -26,7 +30,9 @@ final class StatusReport {
         warnings.addAll(mailboxes.warnings());
         warnings.addAll(services.hostWarnings().get());
 
-        Map<String, Object> report = Json.object("ready", status.ready());
+        Traffic traffic = services.traffic().read();
+        traffic.warning().ifPresent(warnings::add);
+        Map<String, Object> report = Json.object("ready", status.ready(), "version", Version.TEXT);
         Awaited awaited = status.awaited();
         if (awaited != null) report.put("waiting_for", awaited.name().toLowerCase(Locale.ROOT));
         report.put("listed", status.listed());
@@ -47,6 +53,7 @@ final class StatusReport {
         report.put("tunnels", tunnels(status));
         report.put("uplink_kbit", status.uplinkKbit());
         report.put("reserved_share", status.reservedShare());
+        report.put("traffic", traffic(traffic));
         report.put("stored_records", status.storedRecords());
         report.put(
                 "destinations",
@@ -55,6 +62,17 @@ final class StatusReport {
         services.mailHostState().get().ifPresent(state -> report.put("mail_host", state));
         report.put("warnings", warnings);
         report.put("counters", counters);
+        return report;
+    }
+
+    private static Map<String, Object> traffic(Traffic traffic) {
+        Totals totals = traffic.totals();
+        Map<String, Object> report = Json.object("sent", totals.sent(), "received", totals.received());
+        report.put("month_began", traffic.monthBegan().toString());
+        report.put("month_sent", totals.monthSent());
+        report.put("month_received", totals.monthReceived());
+        MonthlyCap cap = traffic.cap();
+        if (cap != null) report.putAll(Json.object("monthly_cap", cap.bytes(), "allowed_kbit", traffic.allowedKbit()));
         return report;
     }
 

@@ -8,6 +8,8 @@ import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.daemon.traffic.DataSize;
+import org.hollowmere.daemon.traffic.MonthlyCap;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -62,6 +64,30 @@ final class Converters {
         public Integer convert(String text) {
             if (text.matches("[01]?[0-9]|2[0-3]")) return Integer.valueOf(text);
             throw new TypeConversionException("'" + text + "' is not an hour from 0 to 23");
+        }
+    }
+
+    static final class Cap implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            try {
+                long bytes = DataSize.parse(text);
+                if (bytes >= MonthlyCap.MIN_BYTES) return bytes;
+            } catch (Malformed e) {
+                throw new TypeConversionException("'" + text + "' " + e.getMessage());
+            }
+            throw new TypeConversionException("'%s' is under %s, the least with which a relay is of use"
+                    .formatted(text, DataSize.text(MonthlyCap.MIN_BYTES)));
+        }
+    }
+
+    static final class DayOfMonth implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            int day = text.matches("[0-9]{1,2}") ? Integer.parseInt(text) : 0;
+            if (day >= 1 && day <= MonthlyCap.LAST_FIRST_DAY) return day;
+            throw new TypeConversionException(
+                    "'%s' is not a day that every month has, from 1 to %d".formatted(text, MonthlyCap.LAST_FIRST_DAY));
         }
     }
 

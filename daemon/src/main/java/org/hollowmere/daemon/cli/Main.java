@@ -4,8 +4,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.config.Version;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,7 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         name = "hollowmere",
         description = "An anonymous message network. New here? Try `hollowmere demo`.",
         mixinStandardHelpOptions = true,
-        versionProvider = Main.Version.class,
+        versionProvider = Main.VersionLine.class,
         sortOptions = false,
         abbreviateSynopsis = true,
         usageHelpAutoWidth = true,
@@ -110,11 +110,10 @@ public final class Main {
         command.getErr().println(problem.hint());
     }
 
-    static final class Version implements IVersionProvider {
+    static final class VersionLine implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = Main.class.getPackage().getImplementationVersion();
-            return new String[] {"hollowmere " + Objects.requireNonNullElse(version, "(not packaged)")};
+            return new String[] {"hollowmere " + Version.TEXT};
         }
     }
 }

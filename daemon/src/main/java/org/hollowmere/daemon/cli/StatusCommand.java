@@ -3,6 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.io.IOException;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Fields;
+import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Command;
 
@@ -32,10 +33,25 @@ final class StatusCommand extends ClientCommand {
                         status.objects("destinations").size(),
                         tunnels.number("inbound"),
                         tunnels.number("outbound")));
+        // A router of an earlier release may still be running.
+        if (status.all().containsKey("traffic")) {
+            text.append("\nTraffic       ").append(traffic(status.object("traffic"), status.flag("listed")));
+            text.append("\nVersion       ").append(status.text("version"));
+        }
         status.texts("mailboxes")
                 .forEach(name -> text.append("\nMailbox       ").append(name));
         status.texts("warnings").forEach(warning -> text.append("\n\n").append(warning));
         output.show(status.all(), text.toString());
+    }
+
+    private static String traffic(Fields traffic, boolean listed) {
+        String all = DataSize.text(traffic.number("sent") + traffic.number("received"));
+        if (!listed) return all + " sent and received since it started";
+        String cap =
+                traffic.all().containsKey("monthly_cap") ? " of " + DataSize.text(traffic.number("monthly_cap")) : "";
+        long month = traffic.number("month_sent") + traffic.number("month_received");
+        return "%s%s sent and received since %s, and %s in all"
+                .formatted(DataSize.text(month), cap, traffic.text("month_began"), all);
     }
 
     private static String reachability(String code) {

@@ -5,6 +5,8 @@ import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.stream.StreamPartitions;
+import org.hollowmere.daemon.traffic.DataSize;
+import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 
@@ -31,6 +33,7 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
     public static Role of(Settings settings, DataDirectory directory, long heapBytes) throws Problem {
         boolean known = directory.hasRouterIdentity();
         boolean listed = isListed(settings, known);
+        if (settings.monthlyCap() != null) checkCap(settings, listed);
         if (settings.testnet() || settings.publicLocation())
             return new Role(listed, settings.client(), false, true, RouterConfig.SHARED_MEMORY);
         if (!listed && !known) {
@@ -65,6 +68,20 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
     public int maxTunnelsPerAddress(Settings settings) {
         boolean limited = hidden && settings.maxGuards() == RouterConfig.DEFAULT_MAX_GUARDS;
         return limited ? RouterConfig.TUNNELS_OF_HIDDEN_ADDRESS : settings.maxTunnels();
+    }
+
+    private static void checkCap(Settings settings, boolean listed) throws Problem {
+        if (!listed) {
+            throw new Problem(
+                    "A monthly cap is kept by refusing others' tunnels, and this router does not relay.",
+                    "Leave out --monthly-cap. To limit what the router itself sends, use --up-kbit.");
+        }
+        if (settings.floodfill() == FloodfillPolicy.ALWAYS && settings.floodfillWithinCap() == FloodfillPolicy.NEVER) {
+            throw new Problem(
+                    "A floodfill needs a monthly cap of at least " + DataSize.text(MonthlyCap.MIN_FLOODFILL_BYTES)
+                            + ".",
+                    "Raise --monthly-cap, or use --relay in place of --floodfill.");
+        }
     }
 
     private static boolean onlyVisits(AppSettings apps, DataDirectory directory) throws Problem {

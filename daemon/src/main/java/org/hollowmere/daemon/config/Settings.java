@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +32,12 @@ public record Settings(
         int maxAddresses,
         int mailQuotaMib,
         AppSettings apps,
-        @Nullable Path bridge) {
+        @Nullable Path bridge,
+        @Nullable MonthlyCap monthlyCap) {
     public static final int DEFAULT_PORT = 7470;
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
 
-    /** With no bridge. */
+    /** With no bridge and no cap. */
     public Settings(
             Path data,
             InetSocketAddress listen,
@@ -66,7 +68,13 @@ public record Settings(
                 maxAddresses,
                 mailQuotaMib,
                 apps,
+                null,
                 null);
+    }
+
+    /** A relay with a small cap is not promoted. */
+    public FloodfillPolicy floodfillWithinCap() {
+        return monthlyCap == null || monthlyCap.allowsFloodfill() ? floodfill : FloodfillPolicy.NEVER;
     }
 
     /** A router of a private network, with defaults for all else. */

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
@@ -54,6 +55,7 @@ public final class Console implements AutoCloseable {
             "sun.net.httpserver.maxReqHeaderSize", "65536");
 
     private final RouterLoop loop;
+    private final TrafficMeter traffic;
     private final IntSupplier mailboxesOffline;
     private final Supplier<Optional<NewsroomStatus>> host;
     private final Page page;
@@ -65,11 +67,13 @@ public final class Console implements AutoCloseable {
             int port,
             Settings settings,
             RouterLoop loop,
+            TrafficMeter traffic,
             IntSupplier mailboxesOffline,
             Supplier<Optional<NewsroomStatus>> host)
             throws IOException {
         this.host = host;
         this.loop = loop;
+        this.traffic = traffic;
         this.mailboxesOffline = mailboxesOffline;
         page = new Page(settings, loop.now());
         history = new SampleHistory(List.of(sample()));
@@ -94,7 +98,7 @@ public final class Console implements AutoCloseable {
         RouterStatus status = loop.router().status();
         var counters = new TreeMap<>(status.counters());
         counters.putAll(loop.counters());
-        return new Sample(loop.now(), status, counters, mailboxesOffline.getAsInt());
+        return new Sample(loop.now(), status, counters, mailboxesOffline.getAsInt(), traffic.read());
     }
 
     private void serve(HttpExchange exchange) throws IOException {

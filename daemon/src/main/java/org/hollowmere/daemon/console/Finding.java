@@ -42,6 +42,11 @@ record Finding(Level level, String title, String advice) {
             findings.add(
                     new Finding(Level.TROUBLE, "An address is online at two routers", Destinations.DUPLICATE_WARNING));
         }
+        history.latest()
+                .traffic()
+                .warning()
+                .ifPresent(advice ->
+                        findings.add(new Finding(Level.NOTE, "It has used what its cap allows so far", advice)));
         refusals(history).ifPresent(findings::add);
         ownBuilds(history).ifPresent(findings::add);
         return findings;
@@ -114,7 +119,7 @@ record Finding(Level level, String title, String advice) {
                         new Finding(
                                 Level.NOTE,
                                 title,
-                                "Its relay bandwidth is fully used. If you have set a limit and your uplink is faster, raise `--up-kbit`.");
+                                "Its relay bandwidth is fully used. If you have set a limit and can spare more, raise `--up-kbit` or `--monthly-cap`.");
                     case "cpu" ->
                         new Finding(
                                 Level.WARNING,

@@ -5,6 +5,9 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -14,9 +17,13 @@ import java.util.List;
 import java.util.Optional;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.config.Version;
+import org.hollowmere.daemon.traffic.MonthlyCap;
+import org.hollowmere.daemon.traffic.Totals;
+import org.hollowmere.daemon.traffic.Traffic;
 import org.hollowmere.newsroom.host.NewsroomStatus;
 
-/** A sample in Prometheus's text format. Nothing has a label, so no series can follow one peer or destination. */
+/** A sample in Prometheus's text format. Only the version has a label, so no series can follow one peer or destination. */
 final class Metrics {
     static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
     private static final String PREFIX = "hollowmere_";
@@ -44,7 +51,10 @@ final class Metrics {
                 gauge("known_relays", "Known relays that tunnels can be built through.", status.knownRelays()),
                 gauge("known_floodfills", "Known floodfills.", status.knownFloodfills()),
                 gauge("links", "Open links to other routers.", status.links()),
-                gauge("uplink_kbit", "Uplink capacity seen so far, capped by --up-kbit.", status.uplinkKbit()),
+                gauge(
+                        "uplink_kbit",
+                        "Uplink capacity seen so far, capped by --up-kbit and --monthly-cap.",
+                        status.uplinkKbit()),
                 gauge("relayed_tunnels", "Tunnels relayed for other routers.", status.relayedTunnels()),
                 gauge("reserved_ratio", "Fraction of relay capacity that is reserved.", status.reservedShare()),
                 gauge("stored_records", "Lease records stored as a floodfill.", status.storedRecords()),
@@ -58,11 +68,42 @@ final class Metrics {
                         "sample_age_seconds",
                         "Age of these metrics. It is under 6 unless the event loop has stalled.",
                         (now - sample.at()) / 1e3)));
+        metrics.add(version());
+        metrics.addAll(ofTraffic(sample.traffic()));
         host.map(Metrics::ofHost).ifPresent(metrics::addAll);
-        sample.counters().forEach((name, value) -> metrics.add(counter(name, value)));
+        sample.counters()
+                .forEach((name, value) -> metrics.add(
+                        counter(name, "Total since the router started: " + name.replace('_', ' ') + ".", value)));
         var text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics));
         return text.toByteArray();
+    }
+
+    private static MetricSnapshot version() {
+        return InfoSnapshot.builder()
+                .name(PREFIX + "build")
+                .help("The program's version.")
+                .dataPoint(new InfoDataPointSnapshot(Labels.of("version", Version.TEXT)))
+                .build();
+    }
+
+    private static List<MetricSnapshot> ofTraffic(Traffic traffic) {
+        Totals totals = traffic.totals();
+        var metrics = new ArrayList<>(List.of(
+                counter("traffic_sent_bytes", "Bytes sent. A relay keeps the count across restarts.", totals.sent()),
+                counter(
+                        "traffic_received_bytes",
+                        "Bytes received. A relay keeps the count across restarts.",
+                        totals.received()),
+                gauge("month_sent_bytes", "Bytes sent this month.", (double) totals.monthSent()),
+                gauge("month_received_bytes", "Bytes received this month.", (double) totals.monthReceived())));
+        MonthlyCap cap = traffic.cap();
+        if (cap != null) {
+            metrics.add(gauge(
+                    "monthly_cap_bytes", "The cap on this month's bytes, in both directions.", (double) cap.bytes()));
+            metrics.add(gauge("allowed_kbit", "The sending rate that the cap allows now.", traffic.allowedKbit()));
+        }
+        return metrics;
     }
 
     /** None of these counts stored items, since a monitoring system would then record when each tip came. */
@@ -100,9 +141,8 @@ final class Metrics {
                 .build();
     }
 
-    private static MetricSnapshot counter(String name, long value) {
+    private static MetricSnapshot counter(String name, String help, long value) {
         var point = CounterDataPointSnapshot.builder().value((double) value).build();
-        String help = "Total since the router started: " + name.replace('_', ' ') + ".";
         return CounterSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)

@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.Locale;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.config.Version;
 import org.hollowmere.daemon.console.Chart.Line;
 import org.hollowmere.daemon.console.Finding.Level;
+import org.hollowmere.daemon.traffic.DataSize;
+import org.hollowmere.daemon.traffic.MonthlyCap;
+import org.hollowmere.daemon.traffic.Traffic;
 
 /** The console's one page. It has no script and no form, and holds no text that came from outside the program. */
 record Page(boolean testnet, long startedAt) {
@@ -70,7 +74,7 @@ record Page(boolean testnet, long startedAt) {
                 <html lang="en"><head><meta charset="utf-8"><meta http-equiv="refresh" content="%d">
                 <meta name="viewport" content="width=device-width, initial-scale=1">
                 <title>Hollowmere</title><link rel="stylesheet" href="/console.css"><link rel="icon" href="data:,"></head>
-                <body><header><p>Hollowmere &middot; %s &middot; up for %s</p><h1 class="%s">%s</h1></header>
+                <body><header><p>Hollowmere %s &middot; %s &middot; up for %s</p><h1 class="%s">%s</h1></header>
                 <main><ul class="findings">%s</ul>
                 <dl>%s</dl>
                 <section class="charts">%s</section>
@@ -79,6 +83,7 @@ record Page(boolean testnet, long startedAt) {
                 The same figures are at <a href="/metrics">/metrics</a>.</footer></body></html>
                 """.formatted(
                 SampleHistory.INTERVAL_MILLIS / 1000,
+                html(Version.TEXT),
                 testnet ? "a test network, which gives no anonymity" : status.floodfill() ? "floodfill" : "router",
                 duration(now - startedAt),
                 style(worst == Level.NOTE && status.ready() ? Level.GOOD : worst),
@@ -110,7 +115,18 @@ record Page(boolean testnet, long startedAt) {
                 + figure(
                         "kbit/s sent, of at least " + grouped(status.uplinkKbit()) + " available",
                         grouped(Math.round(sending)))
-                + figure("MB sent since it started", grouped(history.latest().count("bytes_sent") / 1_000_000));
+                + totals(history.latest().traffic(), status.listed());
+    }
+
+    private static String totals(Traffic traffic, boolean listed) {
+        String all = DataSize.text(traffic.totals().all());
+        if (!listed) return figure("sent and received since it started", all);
+        MonthlyCap cap = traffic.cap();
+        return figure(
+                "%ssent and received since %s, and %s in all"
+                        .formatted(
+                                cap == null ? "" : "of " + DataSize.text(cap.bytes()) + " ", traffic.monthBegan(), all),
+                DataSize.text(traffic.totals().month()));
     }
 
     private static String figure(String meaning, String value) {

@@ -72,6 +72,15 @@ class RoleTest {
         assertThat(directory.hasRouterIdentity()).isFalse();
     }
 
+    @Test
+    void aMonthlyCapThatCouldNotBeKeptIsRefused() {
+        assertThatThrownBy(() -> start("--monthly-cap=1TB")).hasMessageContaining("does not relay");
+        assertThatThrownBy(() -> start("--floodfill", "--monthly-cap=50GB")).hasMessageContaining("at least 200.0 GB");
+        assertThatThrownBy(() -> start("--relay", "--monthly-cap=500MB")).hasMessageContaining("under 30.0 GB");
+        assertThatThrownBy(() -> start("--relay", "--monthly-cap-day=31")).hasMessageContaining("from 1 to 28");
+        assertThat(directory.hasRouterIdentity()).isFalse();
+    }
+
     /** Its leaving the lists would point at the address. */
     @Test
     void aRelayDoesNotTurnIntoAHost() throws Exception {

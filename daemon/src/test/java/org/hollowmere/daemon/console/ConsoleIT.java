@@ -125,6 +125,8 @@ class ConsoleIT {
         assertThat(get("/metrics"))
                 .contains("text/plain; version=0.0.4", "# TYPE hollowmere_bytes_sent_total counter")
                 .containsPattern("\nhollowmere_bytes_sent_total [1-9]")
+                .containsPattern("\nhollowmere_month_received_bytes [1-9]")
+                .containsPattern("\nhollowmere_build_info\\{version=\"\\d")
                 .contains("\nhollowmere_builds_refused_bandwidth_total ");
     }
 

@@ -2,12 +2,16 @@ package org.hollowmere.daemon.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.traffic.MonthlyCap;
+import org.hollowmere.daemon.traffic.Totals;
+import org.hollowmere.daemon.traffic.Traffic;
 import org.junit.jupiter.api.Test;
 
 class PageTest {
@@ -29,7 +33,7 @@ class PageTest {
     @Test
     void notJoiningIsTroubleOnlyAfterAWhile() {
         RouterStatus isolated = status(false, Reachability.UNKNOWN, 0);
-        assertThat(render(new SampleHistory(List.of(new Sample(0, isolated, Map.of(), 0))), 0))
+        assertThat(render(new SampleHistory(List.of(new Sample(0, isolated, Map.of(), 0, Traffic.NONE))), 0))
                 .contains("is starting");
         assertThat(after(isolated, Map.of())).contains("has a problem", "get newer contact cards");
     }
@@ -63,24 +67,34 @@ class PageTest {
 
     @Test
     void aStuckRouterIsNotShownAsHealthy() {
-        assertThat(render(new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0))), MINUTE))
+        assertThat(render(new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0, Traffic.NONE))), MINUTE))
                 .contains("has a problem", "stopped responding");
     }
 
     @Test
     void aChartShowsTheRateAndTheHistoryIsBounded() {
-        var history = new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0)));
+        var history = new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0, Traffic.NONE)));
         for (long i = 1; i < 2 * SampleHistory.MAX_SAMPLES; i++) {
-            history = history.plus(new Sample(i * 5_000, HEALTHY, Map.of("bytes_sent", i * 250_000), 0));
+            history = history.plus(new Sample(i * 5_000, HEALTHY, Map.of("bytes_sent", i * 250_000), 0, Traffic.NONE));
         }
         assertThat(history.samples()).hasSize(SampleHistory.MAX_SAMPLES);
         assertThat(render(history, history.latest().at()))
                 .contains("<dd>400</dd>", ">400</text>", "30 min ago", "440.0,10.0 '/>");
     }
 
+    @Test
+    void aSpentCapIsShownWithTheTotalsAndTheDayOnWhichItEnds() {
+        long at = Instant.parse("2027-03-02T00:00:00Z").toEpochMilli();
+        var traffic = new Traffic(
+                new Totals(at, 26_000_000_000L, 25_000_000_000L, 600_000_000_000L, 600_000_000_000L),
+                new MonthlyCap(50_000_000_000L, 15));
+        assertThat(render(new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0, traffic))), 0))
+                .contains("<dd>51.0 GB</dd>", "of 50.0 GB", "since 2027-02-15", "1.20 TB in all", "until 2027-03-15");
+    }
+
     private static String after(RouterStatus status, Map<String, Long> counters) {
-        var start = new Sample(0, status, Map.of(), 0);
-        return render(new SampleHistory(List.of(start, new Sample(MINUTE, status, counters, 0))), MINUTE);
+        var start = new Sample(0, status, Map.of(), 0, Traffic.NONE);
+        return render(new SampleHistory(List.of(start, new Sample(MINUTE, status, counters, 0, Traffic.NONE))), MINUTE);
     }
 
     private static String render(SampleHistory history, long now) {

@@ -195,6 +195,11 @@ public record DataDirectory(Path root) {
         return root.resolve("mail-host");
     }
 
+    /** What a relay has sent and received. */
+    public Path trafficFile() {
+        return root.resolve("traffic");
+    }
+
     public Path apiSocket() {
         return root.resolve("api.sock");
     }

@@ -14,6 +14,7 @@ public enum FileFormat {
     DESTINATION_KEY("hollowmere destination key 1\n"),
     ROOT_KEY("hollowmere newsroom root key 1\n"),
     MAIL_GROUP("hollowmere mail group 1\n"),
+    TRAFFIC("hollowmere traffic 1\n"),
     PEERS("hollowmere peers 1\n");
 
     private final String heading;

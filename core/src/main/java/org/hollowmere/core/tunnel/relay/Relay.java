@@ -53,6 +53,7 @@ public final class Relay {
     private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
     private final byte[] scratchFrame = new byte[CellSender.MAX_FRAME];
+    private int limitKbit = Links.NO_LIMIT;
     private long forwarded;
     private long droppedInReservation;
     private long droppedOverReservation;
@@ -76,7 +77,7 @@ public final class Relay {
         shedder = new LoadShedder(env.timers(), this::hasStandingQueue, links::capacityKbit, others);
         admission = new TunnelAdmission(
                 env.timers(),
-                links::capacityKbit,
+                () -> Math.min(links.capacityKbit(), limitKbit),
                 relaySubnets,
                 this::isUplinkFull,
                 env.memory().bytes(MemoryPlan.Use.TUNNELS));
@@ -153,6 +154,11 @@ public final class Relay {
 
     public boolean isShortOfCpu() {
         return admission.isShortOfCpu();
+    }
+
+    public void limitUplink(int kbit) {
+        limitKbit = kbit;
+        links.setCeilingKbit(Math.max(kbit, admission.neededKbit()));
     }
 
     public void drain() {

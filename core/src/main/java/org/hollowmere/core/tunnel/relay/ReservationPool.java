@@ -90,8 +90,15 @@ final class ReservationPool {
         return reserved == null || shortage(reserved, neighbourShare(), rateClass) == null;
     }
 
+    /** The narrowest uplink that could have accepted the present reservations. */
+    int neededKbit() {
+        return (int) Math.ceil(total.kbit / RateClass.RESERVABLE_SHARE);
+    }
+
     double reservedShare() {
-        return Math.max(total.kbit / reservableKbit(), (double) total.bytes / Math.max(1, reservableBytes));
+        return Math.max(
+                total.kbit / Math.max(1, Math.max(total.kbit, reservableKbit())),
+                (double) total.bytes / Math.max(1, reservableBytes));
     }
 
     /**

@@ -123,6 +123,10 @@ public final class TunnelAdmission {
         draining = true;
     }
 
+    int neededKbit() {
+        return admitted.neededKbit();
+    }
+
     double reservedShare() {
         return admitted.reservedShare();
     }
