@@ -20,6 +20,7 @@ import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.rpc.Timeouts;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hosts keep a tip past its date until a desk has it. Desks must be able to take it then, and must let go of no other. */
@@ -109,6 +112,49 @@ class OverdueTipTest {
 
         assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
         awaitNoMail();
+    }
+
+    /** Its source was told that nothing was stored, and to send it again. */
+    @ParameterizedTest
+    @ValueSource(ints = {33, 300, 900})
+    void itsSourceIsToldThatItStillWaits(int days) throws Exception {
+        newsroom.send(source, "tip", FILE);
+        moveTo(days);
+
+        SourceThread thread = newsroom.visit(source).read();
+
+        assertThat(thread.tipsStored()).isEqualTo(1);
+        assertThat(thread.whyNoReplies()).isEqualTo(Text.of("no_replies"));
+    }
+
+    @Test
+    void itsSourceNumbersTheNextTipAfterItAndReadsALateReply() throws Exception {
+        newsroom.send(source, "first");
+        moveTo(40);
+        newsroom.send(source, "second");
+        assertThat(newsroom.visit(source).read().nextNumber()).isEqualTo(2);
+
+        moveTo(200);
+        newsroom.sync(ada);
+        newsroom.connect(ada).reply(source.thread().id(), "late", List.of(), Upload.ProgressListener.NONE);
+
+        assertThat(newsroom.visit(source).read().replies())
+                .extracting(reply -> reply.letter().text())
+                .containsExactly("late");
+    }
+
+    /** A reply is kept too, once the only journalist who had fetched it has left. It was hidden without a word. */
+    @Test
+    void aSourceIsToldOfAReplyThatIsKeptPastItsDate() throws Exception {
+        newsroom.hire("Ben");
+        newsroom.send(source, "tip");
+        newsroom.sync(ada);
+        newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(), Upload.ProgressListener.NONE);
+        newsroom.admin.removeJournalist("Ada");
+        newsroom.publish();
+        moveTo(40);
+
+        assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_unverified"));
     }
 
     @Test

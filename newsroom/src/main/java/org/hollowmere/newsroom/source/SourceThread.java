@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.source;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +19,6 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Letter;
-import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.Memo;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ResumeNote;
@@ -29,14 +27,12 @@ import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.MailFetch;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Today;
@@ -101,20 +97,10 @@ public record SourceThread(
 
     static SourceThread fetch(HostGroup hosts, DirectoryView view, SourceKeys keys) throws Problem {
         Roster roster = view.directory().roster();
-        ThreadKeys thread = keys.thread();
         Today today = hosts.today();
-        var boxes = new ArrayList<MailboxTag>();
-        for (int day = today.network() + 1; day >= roster.oldestStoredDay(today.network()); day--) {
-            boxes.add(keys.box(day));
-            boxes.add(thread.replyBox(day));
-        }
         var reader = new Reader(roster, keys, today);
-        try {
-            Page last = MailFetch.run(hosts, Records.inBoxes(boxes), new byte[0], Cursor.START, reader);
-            return reader.history(view, last, hosts.missingAmong(reader.filesOfTips()));
-        } catch (IOException e) {
-            throw new AssertionError("it keeps nothing on a disk", e);
-        }
+        List<Page> pages = BoxSearch.run(hosts, roster, keys, today.network(), reader);
+        return reader.history(view, pages, hosts.missingAmong(reader.filesOfTips()));
     }
 
     /** It says that there are none only if every host has said so. */
@@ -194,7 +180,7 @@ public record SourceThread(
         }
 
         @Override
-        public void accept(Item item) {
+        public synchronized void accept(Item item) {
             Item.Header header = item.header();
             if (today.isInFuture(header.day())) return;
             try {
@@ -212,7 +198,7 @@ public record SourceThread(
 
         /** Letters are numbered past the deleted ones, so that a desk which still has those knows their order. */
         @Override
-        public void accept(Tombstone tombstone) {
+        public synchronized void accept(Tombstone tombstone) {
             keys.numberOfTip(tombstone)
                     .ifPresent(number -> count(tombstone.item(keys.newsroom()), new Memo(number, 0, null)));
             thread.numberOfReply(tombstone)
@@ -256,8 +242,9 @@ public record SourceThread(
             return tips.stream().map(Memo::files).filter(Objects::nonNull).toList();
         }
 
-        SourceThread history(DirectoryView view, Page last, Optional<Set<ItemId>> missingFiles) {
-            boolean complete = last.complete().assurance() == Assurance.ALL && missingFiles.isPresent();
+        SourceThread history(DirectoryView view, List<Page> pages, Optional<Set<ItemId>> missingFiles) {
+            boolean complete = pages.stream().allMatch(page -> page.complete().assurance() == Assurance.ALL)
+                    && missingFiles.isPresent();
             int withoutFiles = (int) filesOfTips().stream()
                     .filter(missingFiles.orElse(Set.of())::contains)
                     .count();
@@ -293,7 +280,7 @@ public record SourceThread(
                     .forEach(warnings::add);
             if (!complete) warnings.add(Text.of("source_incomplete"));
             // Whatever would show when the source first wrote may be what was lost, so they are given the time.
-            last.answered().agreedBreak().stream()
+            pages.getFirst().answered().agreedBreak().stream()
                     .filter(time -> Days.of(time) >= roster.oldestStoredDay(today.earliest()))
                     .forEach(time -> warnings.add(Text.of(
                             "source_may_have_lost",
