@@ -79,7 +79,10 @@ final class Application {
     }
 
     private void open() {
-        if (socket != null) socket.request("open", this::onOpened, "name", Disks.nameOf(destination));
+        if (socket == null) return;
+        boolean published =
+                hostContext.share().plan().routers().get(router).line().published();
+        socket.request("open", this::onOpened, "name", Disks.nameOf(destination), "publish", published);
     }
 
     private void onOpened(Fields reply) {

@@ -96,6 +96,7 @@ final class NetworkConditions {
         sharedState.set(router, Column.UP_KBIT, line.upKbit());
         sharedState.set(router, Column.DOWN_KBIT, line.downKbit());
         sharedState.set(router, Column.TOLD, line.told() ? 1 : 0);
+        sharedState.set(router, Column.ROLE, line.role().ordinal());
         sharedState.setReal(router, Column.ROAM_EVERY_MILLIS, line.roamEveryMillis());
         Line.Quality quality = line.quality();
         sharedState.set(router, Column.MTU, quality.mtu());

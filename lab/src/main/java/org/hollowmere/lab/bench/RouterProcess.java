@@ -14,6 +14,7 @@ import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.lab.bench.SharedScenarioState.Column;
 import org.hollowmere.lab.history.HistoryWriter;
+import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.problem.Problem;
 
@@ -46,14 +47,18 @@ public final class RouterProcess {
 
     static Settings settings(SharedScenarioState sharedState, int router, Path home) throws IOException {
         Endpoint endpoint = sharedState.endpoint(router);
+        Line.Role role = Line.Role.values()[(int) sharedState.get(router, Column.ROLE)];
+        // The daemon has no profile for a source, so it runs one as a client.
+        boolean client = role == Line.Role.CLIENT || role == Line.Role.SOURCE;
+        boolean relay = role == Line.Role.RELAY;
         return new Settings(
                 home,
                 new InetSocketAddress(InetAddress.getByAddress(endpoint.revealAddress()), endpoint.port()),
                 home.resolve(BOOTSTRAP),
                 true,
-                false,
-                true,
-                true,
+                client,
+                relay,
+                relay,
                 FloodfillPolicy.of(sharedState.is(router, Column.FLOODFILL)),
                 sharedState.is(router, Column.TOLD)
                         ? (int) sharedState.get(router, Column.UP_KBIT)

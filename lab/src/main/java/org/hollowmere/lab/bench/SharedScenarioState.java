@@ -46,6 +46,7 @@ final class SharedScenarioState implements Names {
         UP_KBIT,
         DOWN_KBIT,
         TOLD,
+        ROLE,
         MTU,
         MAX_TUNNELS,
         MAX_GUARDS,

@@ -40,6 +40,7 @@ public enum Kind {
             number("packet_thousandths"),
             number("carried_bytes"),
             number("carried_datagrams")),
+    START_COST(Subject.ROUTER, number("bytes")),
     DROPPED_IN_RESERVATION(Subject.ROUTER),
     UNANSWERED(Subject.ROUTER),
     INSPECTED(Subject.ROUTER, word("place", Place.class), number("items")),

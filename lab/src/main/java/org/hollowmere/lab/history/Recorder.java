@@ -65,6 +65,7 @@ public final class Recorder implements Instruments {
         roll();
         packets++;
         bytes += length;
+        meter.chargeStart(length);
     }
 
     /** Writes what has only been counted. The driver calls this when the router dies and when the run ends. */

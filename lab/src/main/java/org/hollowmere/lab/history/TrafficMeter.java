@@ -22,6 +22,9 @@ public final class TrafficMeter {
 
     private static final int IP_AND_UDP_HEADERS = 28;
     private static final int HOPS = 3;
+    /** A start is charged with all that the router sends and receives in this time. */
+    private static final long START_MILLIS = 30_000;
+
     /** A longer packet that yields no frame is a duplicate of one that did. */
     private static final int MAX_BARE_PACKET = 120;
 
@@ -43,12 +46,16 @@ public final class TrafficMeter {
     private int smallestCell;
     private long since;
     private long writeAt;
+    private final long startedAt;
+    /** Negative once they have been written. */
+    private long startBytes;
 
     TrafficMeter(int router, HistoryWriter history, Timebase time, long trafficMillis) {
         this.router = router;
         this.history = history;
         this.time = time;
         this.until = Math.ceilDiv(trafficMillis, Recorder.INTERVAL_MS) * Recorder.INTERVAL_MS;
+        this.startedAt = time.now().getAsLong();
         startPeriod();
     }
 
@@ -60,6 +67,7 @@ public final class TrafficMeter {
     /** Gives a packet to {@code receiver}, which is the router, and measures it. */
     public void receive(PacketSink receiver, Endpoint from, byte[] packet, int length) {
         if (time.now().getAsLong() >= writeAt) write();
+        chargeStart(length);
         boolean handshake = Links.isHandshake(packet);
         receiver.send(from, packet, length);
         int framed = 0;
@@ -116,6 +124,17 @@ public final class TrafficMeter {
             case PROBE -> Use.PROBES;
         };
         carry(use, length, HOPS * tunnels + 1);
+    }
+
+    /** Takes the length of each packet, in either direction. */
+    void chargeStart(int length) {
+        if (startBytes < 0) return;
+        if (time.now().getAsLong() - startedAt < START_MILLIS) {
+            startBytes += length + IP_AND_UDP_HEADERS;
+        } else {
+            history.add(Kind.START_COST, router, startedAt, startBytes);
+            startBytes = -1;
+        }
     }
 
     void onEmptyCell() {

@@ -57,6 +57,7 @@ public final class Reports {
         writeStarts(report, checker, verdict);
         new CostFigures(checker, scenario.durationMillis())
                 .write(report, waits.confirmedBytes(), history.run().notes());
+        new LineFigures(checker, scenario).write(report.withObject("/cost/by_line"));
         var notes = new TreeMap<>(history.run().notes());
         notes.keySet().removeIf(name -> name.startsWith(Run.CPU_NOTES));
         notes.forEach(report.putObject("lab")::putPOJO);

@@ -101,6 +101,8 @@ final class Summary {
 
     static String of(Report report, Path out) {
         var lines = new ArrayList<>(lines(report));
+        for (var line : report.at("cost.by_line").properties())
+            lines.add(new Line("line", line.getKey() + ": " + costOfLine(new Report(line.getValue()))));
         lines.add(new Line("slowest 1%", suspects(report)));
         if (!report.at("lab").isEmpty()) lines.add(new Line("lab", report.fill("{lab}")));
         lines.add(new Line("checked", report.fill("{checked}")));
@@ -115,6 +117,12 @@ final class Summary {
         }
         if (report.violations() > 0) text.append(report.fill("To replay it: {replay}\n"));
         return text + "The report is " + out.resolve("report.html") + "\n";
+    }
+
+    private static String costOfLine(Report line) {
+        String start =
+                "; a start takes {start_kb.p50} kB and {start_to_ready_s.p50} s, at the median of {start_kb.count}";
+        return line.fill("{mb_per_day} MB a day" + (line.has("start_kb") && line.has("start_to_ready_s") ? start : ""));
     }
 
     private static String suspects(Report report) {

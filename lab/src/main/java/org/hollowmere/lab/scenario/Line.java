@@ -8,6 +8,8 @@ import java.util.OptionalDouble;
  * @param told whether the operator has told the router {@code upKbit}
  * @param roamEveryMillis infinite if the public address never changes
  * @param churn the weight when churn picks a router, if the file gives one
+ * @param published whether its routers' destinations can be looked up, and so be the targets of conversations
+ * @param destinations how many each of its routers hosts, if that is not the scenario's figure
  */
 public record Line(
         String name,
@@ -21,13 +23,28 @@ public record Line(
         double cpu,
         int cores,
         OptionalDouble churn,
-        double perSubnet)
+        double perSubnet,
+        Role role,
+        boolean published,
+        OptionalDouble destinations)
         implements Scenario.Shared {
     /** A NAT forgets a mapping this long after the last packet that it sent out through it. */
     public static final long NAT_MAPPING_MILLIS = 30_000;
 
     public static final int UNCAPPED = Integer.MAX_VALUE;
     public static final int IP_AND_UDP_HEADERS = 28;
+
+    /** What kind of router runs on the line. */
+    public enum Role {
+        /** Listed, and a relay if it is reachable. */
+        RELAY,
+        /** A router with no options. */
+        UNLISTED,
+        /** {@code router --client}. */
+        CLIENT,
+        /** The router of a source's program or a desk. */
+        SOURCE
+    }
 
     public enum Nat {
         NONE,

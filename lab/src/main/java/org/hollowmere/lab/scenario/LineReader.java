@@ -8,19 +8,24 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import org.hollowmere.lab.scenario.Line.Nat;
 import org.hollowmere.lab.scenario.Line.Quality;
+import org.hollowmere.lab.scenario.Line.Role;
 
 /** Reads one entry of a scenario's {@code lines}. */
 final class LineReader {
     /** What every IPv4 host must be able to receive. */
     private static final int MIN_MTU = 576;
 
-    private static final Set<String> BASIC_KEYS = Set.of("name", "share", "up_kbit", "nat");
+    private static final Set<String> BASIC_KEYS =
+            Set.of("name", "share", "up_kbit", "nat", "role", "published", "destinations");
 
     private LineReader() {}
 
     static Line read(Fields in) throws BadScenario {
         Nat nat = nat(in);
         if (in.has("roam_every_s") && nat == Nat.NONE) throw in.error("roam_every_s", "goes only with nat");
+        Role role = in.has("role") ? in.choice("role", Role.values()) : Role.RELAY;
+        boolean published = in.has("published") ? in.flag("published") : role != Role.SOURCE;
+        if (published && role == Role.SOURCE) throw in.error("published", "must be false: a source publishes nothing");
         return new Line(
                 in.text("name"),
                 in.share("share"),
@@ -33,7 +38,12 @@ final class LineReader {
                 in.number("cpu", 0.001, 1000, 1),
                 in.has("cores") ? in.whole("cores", 1, 64) : 1,
                 in.has("churn") ? OptionalDouble.of(in.number("churn", 0, 1000)) : OptionalDouble.empty(),
-                in.number("per_subnet", 1, 10_000, 1));
+                in.number("per_subnet", 1, 10_000, 1),
+                role,
+                published,
+                in.has("destinations")
+                        ? OptionalDouble.of(in.number("destinations", 0, 1000))
+                        : OptionalDouble.empty());
     }
 
     static boolean hasFurtherKeys(JsonNode line) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates a scenario's churn and events in advance, to find which routers exist and which faults each suffers. */
 final class Planner {
     private static final int BOOTSTRAP_FLOODFILLS = 20;
+    private static final double INTRODUCERS_WITHOUT_FLOODFILLS = 0.06;
     /** Floodfills start first, and the others within this time, so that their timers are not in step. */
     private static final long MIN_SPREAD_MILLIS = 2_000;
     /**
@@ -37,7 +38,9 @@ final class Planner {
             new PriorityQueue<>(Comparator.comparingLong(Step::at).thenComparingInt(Step::order));
     private final BitSet up = new BitSet();
     private final List<Seed> identities = new ArrayList<>();
-    private final List<Integer> floodfills = new ArrayList<>();
+    /** Those that bootstrap lists name: the floodfills, or if none is configured, some ordinary relays. */
+    private final List<Integer> introducers = new ArrayList<>();
+
     private int stepCount;
     private int destinations;
 
@@ -90,51 +93,52 @@ final class Planner {
 
     private void addFirstRouters() {
         int count = scenario.routers();
-        int floodfillCount = Plan.floodfillsAmong(count, scenario.floodfillShare());
+        double share = scenario.floodfillShare() > 0 ? scenario.floodfillShare() : INTRODUCERS_WITHOUT_FLOODFILLS;
+        int founders = Plan.floodfillsAmong(count, share);
         for (int index = 0; index < count; index++) identities.add(seededRandom.keys("identity", index));
-        for (int index = 0; index < floodfillCount; index++) floodfills.add(index);
+        for (int index = 0; index < founders; index++) introducers.add(index);
         long spread = Math.min(Math.max(MIN_SPREAD_MILLIS, count / STARTS_PER_MILLI), scenario.warmupMillis());
         for (int index = 0; index < count; index++) {
-            boolean floodfill = index < floodfillCount;
-            boolean hot = Math.floorMod(index - floodfillCount, count)
-                    < scenario.traffic().hotDestinations();
-            long at = floodfill ? 0 : seededRandom.stream("start", index).nextLong(spread + 1);
-            add(floodfill, hot, at, floodfills, null);
+            boolean introducer = index < founders;
+            boolean hot =
+                    Math.floorMod(index - founders, count) < scenario.traffic().hotDestinations();
+            long at = introducer ? 0 : seededRandom.stream("start", index).nextLong(spread + 1);
+            add(introducer, hot, at, introducers, null);
         }
     }
 
     /** Unless {@code inherited} names the line, it is drawn. */
-    private void add(boolean floodfill, boolean hot, long at, List<Integer> floodfillsUp, @Nullable Line inherited) {
+    private void add(boolean introducer, boolean hot, long at, List<Integer> introducersUp, @Nullable Line inherited) {
         int index = routers.size();
         var random = seededRandom.stream("router", index);
         var network = scenario.network();
         int region = SeededRandom.byShare(network.regions(), random);
         Line line = inherited != null
                 ? inherited
-                : network.lines().get(floodfill || hot ? 0 : SeededRandom.byShare(network.lines(), random));
-        double density = scenario.destinationsPerRouter();
+                : network.lines().get(introducer || hot ? 0 : SeededRandom.byShare(network.lines(), random));
+        double density = line.destinations().orElse(scenario.destinationsPerRouter());
         int hosted = Math.max(hot ? 1 : 0, (int) ((index + 1) * density) - (int) (index * density));
         routers.add(new PlannedRouter(
                 index,
                 region,
                 line,
-                floodfill,
+                introducer && scenario.floodfillShare() > 0,
                 hot,
                 identities.get(index),
                 at,
                 destinations,
                 hosted,
-                bootstrap(index, floodfillsUp, random)));
+                bootstrap(index, introducersUp, random)));
         destinations += hosted;
         schedule(at, () -> apply(new Fault(at, index, Fault.NO_EVENT, new Change.Join())));
     }
 
-    private List<Introduction> bootstrap(int self, List<Integer> floodfillsUp, RandomGenerator random) {
-        int others = floodfillsUp.size() - (Collections.binarySearch(floodfillsUp, self) >= 0 ? 1 : 0);
+    private List<Introduction> bootstrap(int self, List<Integer> introducersUp, RandomGenerator random) {
+        int others = introducersUp.size() - (Collections.binarySearch(introducersUp, self) >= 0 ? 1 : 0);
         int wanted = Math.min(BOOTSTRAP_FLOODFILLS, others);
         Set<Integer> chosen = new LinkedHashSet<>();
         while (chosen.size() < wanted) {
-            int floodfill = floodfillsUp.get(random.nextInt(floodfillsUp.size()));
+            int floodfill = introducersUp.get(random.nextInt(introducersUp.size()));
             if (floodfill != self) chosen.add(floodfill);
         }
         return chosen.stream()
@@ -167,13 +171,9 @@ final class Planner {
         identities.add(seededRandom.keys("identity", joiner));
         boolean weighted = scenario.network().lines().stream()
                 .anyMatch(line -> line.churn().isPresent());
-        add(
-                leaver.floodfill(),
-                false,
-                at,
-                floodfills.stream().filter(up::get).toList(),
-                weighted ? leaver.line() : null);
-        if (leaver.floodfill()) floodfills.add(joiner);
+        boolean introducer = Collections.binarySearch(introducers, leaver.index()) >= 0;
+        add(introducer, false, at, introducers.stream().filter(up::get).toList(), weighted ? leaver.line() : null);
+        if (introducer) introducers.add(joiner);
     }
 
     private static double churnWeight(PlannedRouter router) {

@@ -36,6 +36,7 @@ final class Popularity {
         List<Integer> shuffled = new ArrayList<>();
         for (int destination = 0; destination < hosts.length; destination++) {
             PlannedRouter host = routers.get(hosts[destination]);
+            if (!host.line().published()) continue;
             if (!host.hot() || destination != host.firstDestination()) shuffled.add(destination);
         }
         Collections.shuffle(shuffled, new SeededRandom(scenario.seed()).stream("ranks"));

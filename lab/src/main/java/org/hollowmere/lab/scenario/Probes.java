@@ -73,6 +73,7 @@ final class Probes {
     List<Conversation> after(Fault fault) {
         if (!(fault.change() instanceof Change.Restart) || fault.at() >= end) return List.of();
         PlannedRouter restarted = routers.get(fault.router());
+        if (!restarted.line().published()) return List.of();
         List<Conversation> probes = new ArrayList<>();
         for (int i = 0; i < restarted.destinations(); i++) {
             int target = restarted.firstDestination() + i;
@@ -85,7 +86,7 @@ final class Probes {
     }
 
     List<Conversation> afterOutage(PlannedRouter restarted, int prober, long at) {
-        if (at >= end) return List.of();
+        if (at >= end || !restarted.line().published()) return List.of();
         return IntStream.range(restarted.firstDestination(), restarted.firstDestination() + restarted.destinations())
                 .mapToObj(target -> series(FIRST_OUTAGE_ID + at * hosts.length + target, prober, target, at))
                 .toList();

@@ -99,6 +99,8 @@ public final class ScenarioReader {
         List<Line> lines = in.options("lines", LineReader::read);
         if (lines.getFirst().hasNat())
             throw in.error("lines[0].nat", "must be false: floodfills are on the first line");
+        if (lines.getFirst().role() != Line.Role.RELAY || !lines.getFirst().published())
+            throw in.error("lines[0]", "must be of relays that publish: floodfills and hot destinations are on it");
         return new Network(
                 regions,
                 roundTrips(in, regions.size()),

@@ -102,7 +102,8 @@ final class Application {
 
         void open() {
             try {
-                destination = router.open(world.plan().destinationKeys(number), true, this);
+                destination = router.open(
+                        world.plan().destinationKeys(number), planned.line().published(), this);
             } catch (Refused e) {
                 throw new IllegalStateException("a destination within the tunnel limit was refused", e);
             }

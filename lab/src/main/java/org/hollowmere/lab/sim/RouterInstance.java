@@ -12,6 +12,7 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Instruments;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.router.RouterProfile;
 import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Internet;
@@ -20,6 +21,7 @@ import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Recorder;
 import org.hollowmere.lab.hostile.ByzantineRouter;
 import org.hollowmere.lab.scenario.Change.Betrayal;
+import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.node.LagMeter;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +82,9 @@ final class RouterInstance {
                 byzantine == null ? honest : byzantine);
         PacketSink network = network(socket);
         processor.beginTurn(clock.now());
-        RouterConfig config = config(planned, world.addresses());
+        boolean unlisted = world.settings().unlisted() && planned.line().hasNat();
         var setup = new RouterSetup(
-                world.settings().unlisted() && planned.line().hasNat() ? unlisted(config) : config,
+                config(planned, unlisted ? Line.Role.UNLISTED : planned.line().role(), world.addresses()),
                 disk.identity(),
                 planned.bootstrap().stream()
                         .map(floodfill -> world.routerInfos().introduce(floodfill, shardContext.crypto))
@@ -105,19 +107,20 @@ final class RouterInstance {
         if (disk.isWorthWriting()) tasks.after(savePause, this::savePeers);
     }
 
-    static RouterConfig config(PlannedRouter planned, Addresses addresses) {
+    static RouterConfig config(PlannedRouter planned, Line.Role role, Addresses addresses) {
+        RouterProfile profile = switch (role) {
+            case RELAY -> new RouterProfile.Listed(FloodfillPolicy.of(planned.floodfill()));
+            case UNLISTED -> RouterProfile.Unlisted.SERVER;
+            case CLIENT -> RouterProfile.Unlisted.PERSONAL;
+            case SOURCE -> RouterProfile.Unlisted.ERRAND;
+        };
         return new RouterConfig(
                         addresses.listensOn(planned),
                         Internet.PUBLIC,
-                        FloodfillPolicy.of(planned.floodfill()),
+                        profile,
                         planned.line().told() ? planned.line().upKbit() : RouterConfig.NO_LIMIT,
                         Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()))
                 .withMaxGuards(planned.maxGuards());
-    }
-
-    private static RouterConfig unlisted(RouterConfig config) {
-        return RouterConfig.hiddenServer(config.endpoint(), config.internet(), config.upKbit(), config.maxTunnels())
-                .withMaxGuards(config.maxGuards());
     }
 
     private PacketSink network(Socket socket) {

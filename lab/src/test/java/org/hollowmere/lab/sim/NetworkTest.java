@@ -158,7 +158,7 @@ class NetworkTest {
             plan = Scenarios.plan(
                     "everyday",
                     "routers=1000",
-                    "floodfill_share=0",
+                    "floodfill_share=0.001",
                     "churn_per_hour=0",
                     "traffic.hot_destinations=0",
                     "network.regions=[{\"name\":\"one\",\"share\":1}]",

@@ -24,6 +24,7 @@ import org.hollowmere.lab.history.History;
 import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Table;
 import org.hollowmere.lab.report.Reports;
+import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario.Surge;
@@ -124,7 +125,8 @@ class SimulationTest {
         Plan plan = Scenarios.plan("real-lines", "routers=100");
         var addresses = new Addresses(plan);
         for (PlannedRouter router : plan.routers()) {
-            assertThat(RouterInstance.config(router, addresses).upKbit())
+            assertThat(RouterInstance.config(router, router.line().role(), addresses)
+                            .upKbit())
                     .isEqualTo(router.line().name().equals("server") ? 100_000 : RouterConfig.NO_LIMIT);
         }
     }
@@ -192,6 +194,38 @@ class SimulationTest {
         assertThat(rows(ended))
                 .filteredOn(row -> ended.get(row, Kind.OUT_OF_SERVICE.column("ending")) == Ending.RETIRED.ordinal())
                 .hasSizeGreaterThanOrEqualTo(2 * 4 * plan.destinationCount());
+    }
+
+    @Test
+    void eachKindOfRouterRunsWithNoConfiguredFloodfillAndHasItsCostReported(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "devices",
+                "routers=50",
+                "floodfill_share=0",
+                "warmup_s=60",
+                "duration_s=90",
+                "churn_per_hour=4",
+                "traffic.messages_per_router_minute=2",
+                "seed=1");
+        JsonNode report = run(plan, Settings.of(1, true), out);
+
+        JsonNode lines = report.at("/cost/by_line");
+        assertThat(report.at("/messages/confirmed").asLong()).isPositive();
+        assertThat(lines.at("/client/mb_per_day").asDouble())
+                .isGreaterThan(lines.at("/client/sent_mb_per_day").asDouble());
+        Table work = History.open(out).network().of(Kind.WORK);
+        assertThat(rows(work))
+                .filteredOn(row -> work.get(row, Kind.WORK.column("forwarded")) > 0)
+                .isNotEmpty()
+                .allMatch(row -> plan.routers().get(work.who(row)).line().role() == Line.Role.RELAY);
+        assertThat(lines.at("/phone-source/start_kb/p50").asLong()).isPositive();
+        Table published = History.open(out).network().of(Kind.PUBLISHED);
+        assertThat(rows(published))
+                .isNotEmpty()
+                .allMatch(row -> plan.routers()
+                        .get(plan.hostOf(published.who(row)))
+                        .line()
+                        .published());
     }
 
     private static JsonNode run(Plan plan, Settings settings, Path out) throws IOException, InterruptedException {
