@@ -61,6 +61,8 @@ public final class CircuitManager {
     /** Null unless this router is a source's or a desk's. */
     private final PathPolicy.@Nullable Errand errand;
 
+    private Runnable buildListener = () -> {};
+
     public CircuitManager(Environment env, Internet internet, Links links, RelayList relays, PathPolicy policy) {
         errand = policy.errand();
         this.env = env;
@@ -106,6 +108,10 @@ public final class CircuitManager {
                 .filter(Link::isProven)
                 .distinct()
                 .toList();
+    }
+
+    public void onEachBuild(Runnable listener) {
+        buildListener = listener;
     }
 
     public void setShortOfCpu(boolean isShort) {
@@ -207,6 +213,7 @@ public final class CircuitManager {
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, builder);
         circuit.build();
         budget.onStarted();
+        buildListener.run();
         provisionalPaths.onPathDrawn();
         all.add(circuit);
         byId.put(circuit.id, circuit);

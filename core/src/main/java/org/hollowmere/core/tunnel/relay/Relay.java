@@ -142,6 +142,11 @@ public final class Relay {
         admission.reportLag(millis);
     }
 
+    /** The router has begun to build a tunnel of its own. */
+    public void onOwnBuild() {
+        admission.onOwnBuild();
+    }
+
     /** For a router that has no other load. The lag of its start will not return with the first tunnels. */
     public void endShortageIfIdle() {
         if (hops.isEmpty()) admission.skipHysteresis();

@@ -7,6 +7,7 @@ import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
+import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public final class TunnelAdmission {
     private static final long CALM_LAG_MILLIS = 40;
 
     private static final int CALM_REPORTS = 5;
+
+    /** The most tunnels that it can owe others for its own builds. */
+    private static final int MAX_OWED = 64;
 
     /** Each request that is read costs a key agreement. */
     private static final int REQUESTS_PER_SECOND = 200;
@@ -38,6 +42,7 @@ public final class TunnelAdmission {
     private final ReservationPool admitted;
     private long lagMillis;
     private int calmReportsAwaited;
+    private int owed;
     private boolean draining;
 
     TunnelAdmission(
@@ -81,9 +86,18 @@ public final class TunnelAdmission {
     @Nullable
     BuildRefusal reserve(long neighbour, RateClass rateClass) {
         if (draining) return BuildRefusal.SHUTTING_DOWN;
-        if (isShortOfCpu()) return BuildRefusal.CPU;
+        if (isShortOfCpu() && (owed == 0 || rateClass != RateClass.CHAT)) return BuildRefusal.CPU;
+        if (owed > 0) owed--;
         if (uplinkIsFull.getAsBoolean()) return BuildRefusal.BANDWIDTH;
         return admitted.reserve(neighbour, rateClass);
+    }
+
+    /**
+     * A router that asks three relays for a tunnel gives three small ones, even when it is short of CPU. A refused build
+     * costs its owner several times what it saves the relay, so routers that all build and all refuse would stay short.
+     */
+    void onOwnBuild() {
+        owed = Math.min(MAX_OWED, owed + Onion.HOPS);
     }
 
     void release(long neighbour, RateClass rateClass) {

@@ -41,6 +41,16 @@ class TunnelAdmissionTest {
     }
 
     @Test
+    void shortOfCpuItStillGivesAsManySmallTunnelsAsItsOwnBuildsAskFor() {
+        for (int i = 0; i < 3; i++) admission.reportLag(1_000);
+        admission.onOwnBuild();
+        assertThat(admission.reserve(1, RateClass.BUSY)).isEqualTo(BuildRefusal.CPU);
+        for (int i = 0; i < 3; i++)
+            assertThat(admission.reserve(1, RateClass.CHAT)).isNull();
+        assertThat(admission.reserve(1, RateClass.CHAT)).isEqualTo(BuildRefusal.CPU);
+    }
+
+    @Test
     void aRelayThatIsShortOfCpuRefusesUntilItHasBeenCalmForAWhile() {
         for (int second = 0; second < 2; second++) admission.reportLag(400);
         for (int second = 0; second < 60; second++) {
