@@ -76,6 +76,11 @@ public interface Crypto {
     /** The X25519 public key that belongs to an Ed25519 one. */
     byte[] agreementPublicOf(byte[] signingPublic) throws Malformed;
 
+    /** The same for a router's identity, which may be cached. An address must not be: timing would show who has called. */
+    default byte[] agreementPublicOfRouter(byte[] identity) throws Malformed {
+        return agreementPublicOf(identity);
+    }
+
     /** An ML-KEM-768 key pair from {@link #KEM_SEED} bytes. */
     KemKey kemKey(byte[] seed);
 

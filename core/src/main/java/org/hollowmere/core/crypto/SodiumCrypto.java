@@ -14,6 +14,7 @@ public final class SodiumCrypto implements Crypto {
     private static final MethodHandle X25519 = Sodium.function("crypto_scalarmult", ADDRESS, ADDRESS, ADDRESS);
 
     private final ChaChaPoly cipher = new ChaChaPoly();
+    private final RouterKeyCache routerKeys = new RouterKeyCache();
 
     @Override
     public byte[] hash(byte[]... parts) {
@@ -89,6 +90,11 @@ public final class SodiumCrypto implements Crypto {
     @Override
     public byte[] agreementPublicOf(byte[] signingPublic) throws Malformed {
         return Ed25519.toMontgomery(signingPublic);
+    }
+
+    @Override
+    public byte[] agreementPublicOfRouter(byte[] identity) throws Malformed {
+        return routerKeys.get(identity, this);
     }
 
     @Override

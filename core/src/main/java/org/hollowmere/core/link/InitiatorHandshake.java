@@ -31,7 +31,7 @@ final class InitiatorHandshake {
 
     /** The timestamp is sent only if the contact has a 0-RTT key. */
     InitiatorHandshake(Crypto crypto, RandomGenerator random, Contact to, long stamp) throws Malformed {
-        byte[] responder = crypto.agreementPublicOf(to.id().reveal());
+        byte[] responder = crypto.agreementPublicOfRouter(to.id().reveal());
         ZeroRttKey responderZeroRttKey = to.zeroRttKey();
         var payload = new WireWriter()
                 .u32(responderZeroRttKey == null ? 0 : stamp)

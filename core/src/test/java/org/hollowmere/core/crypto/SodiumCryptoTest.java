@@ -137,12 +137,24 @@ class SodiumCryptoTest {
     }
 
     @Test
+    void routersKeysConvertAlikeWhetherOrNotTheyAreCached() throws Malformed {
+        for (int i = 0; i < 8 * RouterKeyCache.CAPACITY; i++) {
+            byte[] seed = crypto.hash(Bytes.of(random.nextLong(2L * RouterKeyCache.CAPACITY)));
+            byte[] identity = crypto.signer(seed).publicKey();
+            byte[] converted = crypto.agreementPublicOfRouter(identity);
+            assertThat(converted).isEqualTo(crypto.agreementPublicOf(identity));
+            converted[0]++;
+        }
+    }
+
+    @Test
     void weakAndMisSizedPublicKeysAreMalformed() {
         byte[] secret = Bytes.random(random, 32);
         for (byte[] bad : new byte[][] {new byte[32], hex("01" + "00".repeat(31)), new byte[5]}) {
             assertThatThrownBy(() -> crypto.agree(secret, bad)).isInstanceOf(Malformed.class);
             assertThatThrownBy(() -> crypto.blind(bad, secret)).isInstanceOf(Malformed.class);
             assertThatThrownBy(() -> crypto.agreementPublicOf(bad)).isInstanceOf(Malformed.class);
+            assertThatThrownBy(() -> crypto.agreementPublicOfRouter(bad)).isInstanceOf(Malformed.class);
             assertThatThrownBy(() -> crypto.encapsulate(bad, secret)).isInstanceOf(Malformed.class);
         }
         assertThatThrownBy(() -> crypto.encapsulate(hex("ff".repeat(Crypto.KEM_PUBLIC)), secret))

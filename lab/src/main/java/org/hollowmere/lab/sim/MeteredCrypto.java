@@ -1,10 +1,15 @@
 package org.hollowmere.lab.sim;
 
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.RouterKeyCache;
 import org.hollowmere.core.wire.Malformed;
 
 /** Charges a processor for each operation what the real one costs, whichever implementation does the work. */
-record MeteredCrypto(Crypto inner, Processor processor) implements Crypto {
+record MeteredCrypto(Crypto inner, Processor processor, RouterKeyCache routerKeys) implements Crypto {
+    MeteredCrypto(Crypto inner, Processor processor) {
+        this(inner, processor, new RouterKeyCache());
+    }
+
     @Override
     public byte[] hash(byte[]... parts) {
         return charged(Cost.HASH).hash(parts);
@@ -85,6 +90,11 @@ record MeteredCrypto(Crypto inner, Processor processor) implements Crypto {
     @Override
     public byte[] agreementPublicOf(byte[] signingPublic) throws Malformed {
         return charged(Cost.CHECK_KEY).agreementPublicOf(signingPublic);
+    }
+
+    @Override
+    public byte[] agreementPublicOfRouter(byte[] identity) throws Malformed {
+        return routerKeys.get(identity, this);
     }
 
     @Override

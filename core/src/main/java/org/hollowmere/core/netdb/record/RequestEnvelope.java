@@ -22,7 +22,7 @@ public final class RequestEnvelope {
         Crypto crypto = env.crypto();
         byte[] secret = env.randomKey();
         ephemeral = crypto.agreementPublic(secret);
-        key = key(crypto, secret, crypto.agreementPublicOf(floodfill.reveal()));
+        key = key(crypto, secret, crypto.agreementPublicOfRouter(floodfill.reveal()));
     }
 
     /** Encrypts a request and splits it into datagrams. Their random name is also the nonce. */

@@ -33,7 +33,7 @@ public record BuildRequest(BuildRecord record, byte[] ownerEphemeral, byte[] key
     public static Onion.Layer layer(Crypto crypto, byte[] ephemeralSecret, RouterId hop, BuildRecord record)
             throws Malformed {
         byte[] ephemeral = crypto.agreementPublic(ephemeralSecret);
-        byte[] shared = crypto.agree(ephemeralSecret, crypto.agreementPublicOf(hop.reveal()));
+        byte[] shared = crypto.agree(ephemeralSecret, crypto.agreementPublicOfRouter(hop.reveal()));
         return new Onion.Layer(key(crypto, shared, ephemeral), 0, record.toBytes(), ephemeral);
     }
 
