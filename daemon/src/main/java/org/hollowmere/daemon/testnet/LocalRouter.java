@@ -46,11 +46,15 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
     }
 
     public void start(List<String> moreOptions) throws Problem {
+        start(UP_KBIT, moreOptions);
+    }
+
+    public void start(int upKbit, List<String> moreOptions) throws Problem {
         if (process().isPresent()) {
             throw new Problem("Router " + index + " is running already.", "Nothing was changed.");
         }
         var command = new ArrayList<String>();
-        command.addAll(List.of("--listen", listen(), "--up-kbit", Integer.toString(UP_KBIT)));
+        command.addAll(List.of("--listen", listen(), "--up-kbit", Integer.toString(upKbit)));
         command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
         if (floodfill) command.add("--floodfill");
         if (Files.exists(hostKey())) { // A small testnet cannot spare two relays.

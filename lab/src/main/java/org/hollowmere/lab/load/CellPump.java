@@ -8,6 +8,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.LinkListener;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.BuildRecord;
 import org.hollowmere.core.tunnel.cell.BuildReply;
 import org.hollowmere.core.tunnel.cell.BuildRequest;
@@ -30,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class CellPump implements LinkListener {
     public static final int CELL_SIZE = CellFormat.MAX_SIZE;
 
-    private static final RateClass RATE = RateClass.HOT;
-
     private final Environment env;
+    private final int gapMillis;
+    private final RateClass rate;
     private final byte[] secret;
     private final byte[] frame = new byte[CellSender.MAX_FRAME];
     private byte[] buildKey = new byte[0];
@@ -40,14 +41,17 @@ public final class CellPump implements LinkListener {
     private @Nullable CreditWindow sink;
     private long returned;
 
-    public CellPump(Environment env) {
+    /** @param gapMillis the mean time between single cells, or 0 to send bursts */
+    public CellPump(Environment env, int gapMillis) {
+        this.gapMillis = gapMillis;
+        this.rate = gapMillis == 0 ? RateClass.HOT : RateClass.CHAT;
         this.env = env;
         this.secret = env.randomKey();
     }
 
     /** Asks the relay that {@code link} was dialled to for an outbound tunnel, whose next hop is {@code self}. */
     public void start(Link link, Contact self) throws Malformed {
-        var order = new BuildRecord(false, RATE, env.time().now() / 60_000, self);
+        var order = new BuildRecord(false, rate, env.time().now() / 60_000, self);
         Onion.Layer layer = BuildRequest.layer(env.crypto(), secret, requireNonNull(link.dialled()), order);
         buildKey = layer.key();
         link.hold();
@@ -67,7 +71,7 @@ public final class CellPump implements LinkListener {
         int type = in.u8();
         long hopId = in.i64();
         if (type == TunnelFrame.BUILD) {
-            sink = new CreditWindow(env.timers(), link, hopId, RATE);
+            sink = new CreditWindow(env.timers(), link, hopId, rate);
             link.send(TunnelFrame.start(TunnelFrame.ANSWER, hopId)
                     .zeros(BuildReply.SIZE)
                     .toBytes());
@@ -88,22 +92,24 @@ public final class CellPump implements LinkListener {
         if (!(answer instanceof BuildReply.Accepted accepted)) return;
         Crypto crypto = env.crypto();
         source = new Source(
-                link, hopId, new HopCipher(crypto, buildKey, crypto.agree(secret, accepted.ephemeral()), RATE));
+                link, hopId, new HopCipher(crypto, buildKey, crypto.agree(secret, accepted.ephemeral()), rate));
         source.fill();
     }
 
     private final class Source implements CellSender.Listener {
         final CellSender sender;
         private final HopCipher cipher;
+        private final Timer gap = env.timers().timer(this::fill);
 
         Source(Link link, long hopId, HopCipher cipher) {
             this.sender = new CellSender(
-                    env.timers(), link, hopId, RATE, CellPriority.relayed(env.timers(), RATE, () -> false), this);
+                    env.timers(), link, hopId, rate, CellPriority.relayed(env.timers(), rate, () -> false), this);
             this.cipher = cipher;
         }
 
         void fill() {
-            while (sender.hasRoom()) {
+            while (!gap.isSet() && sender.hasRoom()) {
+                if (gapMillis > 0) gap.after(env.jitter(gapMillis));
                 Onion.Layer layer = cipher.outwardLayer();
                 int sealed = CELL_SIZE - layer.overhead();
                 env.crypto().seal(layer.key(), layer.nonce(), frame, TunnelFrame.HEADER, 0, sealed);

@@ -29,10 +29,11 @@ final class PumpingPeer implements PeerPool.Member, NetworkTime {
     private final LongAdder total;
     private long counted;
 
-    PumpingPeer(Crypto crypto, Endpoint endpoint, PacketSink network, Contact relay, LongAdder total) throws Malformed {
+    PumpingPeer(Crypto crypto, Endpoint endpoint, PacketSink network, Contact relay, int gapMillis, LongAdder total)
+            throws Malformed {
         this.total = total;
         var random = new KeystreamRandom(crypto);
-        pump = new CellPump(new Environment(crypto, random, timers, this));
+        pump = new CellPump(new Environment(crypto, random, timers, this), gapMillis);
         links = new Links(
                 crypto, random, timers, this, Internet.TESTNET, Seed.generate(random), UP_KBIT, network, pump);
         Link link = requireNonNull(links.dial(relay));

@@ -1,34 +1,42 @@
 package org.hollowmere.lab.load;
 
-import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.hollowmere.client.Client;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.daemon.Daemon;
-import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "relay",
-        description = "Measure the cells that a relay's one thread forwards, and then a bare UDP echo.")
+        description = "Measure the cells that a relay forwards and the CPU that they take, and then a bare UDP echo.")
 final class RelayCommand implements Callable<Integer> {
     private static final long WARM_UP_MILLIS = 8_000;
     private static final int UP_KBIT = 100_000_000;
+
+    /** A relay reads 200 builds a second. */
+    private static final long BUILD_GAP_MILLIS = 5;
+
+    /** What a full cell carries of an application's bytes. */
+    private static final int PAYLOAD_BYTES = 976;
 
     @Option(
             names = "--tunnels",
@@ -42,37 +50,70 @@ final class RelayCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure each (default: 10).")
     private int seconds = 10;
 
+    @Option(
+            names = "--gap",
+            paramLabel = "MS",
+            description = "Use small tunnels, and send each one's cells singly, about this far apart.")
+    private int gapMillis;
+
+    @Option(names = "--no-echo", description = "Measure only the relay.")
+    private boolean noEcho;
+
+    private record Rate(double perSecond, double cpuMicrosEach) {}
+
     @Override
     public Integer call() throws IOException, InterruptedException, Malformed, Problem {
         double cells = relay();
-        double echoes = echo();
-        System.out.printf("The relay reaches %.0f%% of the echo's rate.%n", 100 * cells / echoes);
+        if (!noEcho && gapMillis == 0)
+            System.out.printf("The relay reaches %.0f%% of the echo's rate.%n", 100 * cells / echo());
         return ExitCode.OK;
     }
 
+    /** The relay is a process of its own, which the launcher starts as it would an operator's. */
     private double relay() throws IOException, InterruptedException, Malformed, Problem {
-        InetSocketAddress listen = PeerPool.freeAddress();
         try (var scratch = new Scratch();
                 var village = new InProcessNetwork(8, 22, 1)) {
-            Path cards = village.writeBootstrap(scratch.resolve("bootstrap"));
-            try (var daemon = Daemon.start(Settings.testnet(scratch.resolve("relay"), listen, cards, false, UP_KBIT));
-                    var peerPool = new PeerPool(threads)) {
-                Contact relay = RouterInfo.introduction(
-                                daemon.directory().routerIdentity(), UdpSocket.endpointOf(listen), new SodiumCrypto())
-                        .contact();
-                var cells = new LongAdder();
-                for (int i = 0; i < tunnels; i++) {
-                    peerPool.add(0, (crypto, at, network) -> new PumpingPeer(crypto, at, network, relay, cells));
+            village.writeBootstrap(scratch.resolve("bootstrap"));
+            var router = new LocalRouter(0, scratch.resolve("relay"), PeerPool.freeAddress(), false);
+            Seed identity = new DataDirectory(router.data()).routerIdentity();
+            router.start(UP_KBIT, List.of("--relay"));
+            ProcessHandle process = router.process().orElseThrow();
+            Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+            try {
+                while (process.isAlive() && !router.isReady()) Thread.sleep(200);
+                Endpoint endpoint = UdpSocket.endpointOf(router.address());
+                double rate = pump(
+                        RouterInfo.introduction(identity, endpoint, new SodiumCrypto())
+                                .contact(),
+                        process);
+                try (Client client = Client.connect(router.data())) {
+                    System.out.println(client.status().object("counters").all());
                 }
-                peerPool.start();
-                double rate = measure(
-                        "cells", daemon.loop().submit(Thread::currentThread).join(), cells);
-                System.out.printf("That is %.1f MB a second of cells.%n", rate * CellPump.CELL_SIZE / 1e6);
-                var status =
-                        daemon.loop().submit(daemon.loop().router()::status).join();
-                System.out.println(status.relayedTunnels() + " tunnels; " + status.counters());
                 return rate;
+            } finally {
+                process.destroyForcibly();
+                process.onExit().join();
             }
+        }
+    }
+
+    private double pump(Contact relay, ProcessHandle process) throws IOException, InterruptedException, Malformed {
+        try (var peerPool = new PeerPool(threads)) {
+            var cells = new LongAdder();
+            for (int i = 0; i < tunnels; i++) {
+                peerPool.add(
+                        i * BUILD_GAP_MILLIS,
+                        (crypto, at, network) -> new PumpingPeer(crypto, at, network, relay, gapMillis, cells));
+            }
+            peerPool.start();
+            Thread.sleep(tunnels * BUILD_GAP_MILLIS);
+            Rate rate = measure(
+                    "cells",
+                    () -> process.info().totalCpuDuration().orElseThrow().toNanos(),
+                    cells);
+            System.out.printf(
+                    "That is %.0f Mbit of payload for each second of CPU.%n", 8 * PAYLOAD_BYTES / rate.cpuMicrosEach);
+            return rate.perSecond;
         }
     }
 
@@ -84,7 +125,10 @@ final class RelayCommand implements Callable<Integer> {
             for (int i = 0; i < tunnels; i++)
                 peerPool.add(0, (_, _, network) -> new EchoedPeer(network, server, echoes));
             peerPool.start();
-            return measure("echoes", Thread.ofPlatform().start(() -> echoUntilClosed(socket)), echoes);
+            long thread =
+                    Thread.ofPlatform().start(() -> echoUntilClosed(socket)).threadId();
+            return measure("echoes", () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread), echoes)
+                    .perSecond;
         }
     }
 
@@ -100,23 +144,19 @@ final class RelayCommand implements Callable<Integer> {
         }
     }
 
-    private double measure(String what, Thread worker, LongAdder done) throws InterruptedException {
-        var meter = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private Rate measure(String what, LongSupplier cpuNanos, LongAdder done) throws InterruptedException {
         Thread.sleep(WARM_UP_MILLIS);
         long start = System.nanoTime();
-        long cpu = meter.getThreadCpuTime(worker.threadId());
-        long allocated = meter.getThreadAllocatedBytes(worker.threadId());
+        long cpuBefore = cpuNanos.getAsLong();
         long before = done.sum();
         Thread.sleep(1000L * seconds);
         double count = (double) (done.sum() - before);
+        double cpu = (double) (cpuNanos.getAsLong() - cpuBefore);
         double nanos = (double) (System.nanoTime() - start);
-        double rate = count * 1e9 / nanos;
+        var rate = new Rate(count * 1e9 / nanos, cpu / count / 1000);
         System.out.printf(
-                "%.0f %s a second, at %.0f%% of one core, with %.2f bytes allocated for each%n",
-                rate,
-                what,
-                100 * (double) (meter.getThreadCpuTime(worker.threadId()) - cpu) / nanos,
-                (double) (meter.getThreadAllocatedBytes(worker.threadId()) - allocated) / count);
+                "%.0f %s a second, at %.0f%% of one core: %.1f µs each%n",
+                rate.perSecond, what, 100 * cpu / nanos, rate.cpuMicrosEach);
         return rate;
     }
 }
