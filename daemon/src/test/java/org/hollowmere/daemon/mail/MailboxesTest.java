@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -47,9 +49,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.sqlite.SQLiteJDBCLoader;
+import org.sqlite.core.NativeDB;
 
 @Timeout(240)
+@Isolated("It holds up SQLite's driver.")
 @EnabledOnOs(OS.LINUX)
 class MailboxesTest {
     private static final String OPEN = "{'id':0,'op':'open','name':'box','mailbox':true,'one_copy':true}";
@@ -530,19 +535,31 @@ class MailboxesTest {
         return outsider;
     }
 
-    /** No file is opened until the result is closed, since SQLite's driver takes this lock for each. */
+    /** No file is opened until the result is closed, since SQLite's driver is made to take this lock for the next. */
     @SuppressWarnings("LockOnNonEnclosingClassLiteral")
-    private static AutoCloseable holdUpTheLoading() throws InterruptedException {
+    private static AutoCloseable holdUpTheLoading() throws Exception {
         var held = new CountDownLatch(1);
         var released = new CompletableFuture<Boolean>();
-        Thread.ofPlatform().daemon().start(() -> {
+        Thread holder = Thread.ofPlatform().daemon().start(() -> {
             synchronized (SQLiteJDBCLoader.class) {
                 held.countDown();
                 released.join();
             }
         });
         held.await();
-        return () -> released.complete(true);
+        Field isLoaded = NativeDB.class.getDeclaredField("isLoaded");
+        isLoaded.setAccessible(true);
+        isLoaded.setBoolean(null, false);
+        return () -> {
+            try {
+                Run.await(
+                        "a loader that is held up",
+                        () -> Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                                .anyMatch(thread -> thread.getLockOwnerId() == holder.threadId()));
+            } finally {
+                released.complete(true);
+            }
+        };
     }
 
     /** Returns once each earlier {@code open} has reached the loader. That thread refuses a mailbox whose keys are damaged. */
