@@ -15,7 +15,6 @@ Written by `scripts/journal-index`.
 - [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
-- [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
 - [A router whose round trips take over 2.4 s cannot join](line-too-slow-to-join.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
@@ -240,6 +239,7 @@ Written by `scripts/journal-index`.
 - [One junk letter stopped every desk for minutes](junk-stalls-desks.md)
 - [A kept reply was dropped in silence](kept-reply-dropped.md)
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
+- [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
 - [`keys delete` zeroed linked copies of the key](keys-delete-zeroes-links.md)
 - [An empty mailbox refused all mail, because old keys filled its quota](keys-fill-the-mailbox.md)
 - [One sender's keys could shut out everybody's keyed messages for eight days](keys-shut-out-keyed-mail.md)
@@ -463,6 +463,7 @@ Written by `scripts/journal-index`.
 - [Warnings of a stolen desk, and of tips that could not be opened, were swallowed](swallowed-warnings.md)
 - [Gateways that swallowed datagrams kept their tunnels for a minute](swallowing-gateways.md)
 - [One address could keep sources from starting](sync-floods.md)
+- [Three tests believed that they held a mailbox's loading up](test-held-no-loader.md)
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
 - [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)

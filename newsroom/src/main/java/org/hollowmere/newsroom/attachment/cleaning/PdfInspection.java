@@ -30,9 +30,6 @@ final class PdfInspection {
             Set.of("FileAttachment", "Sound", "Movie", "Screen", "RichMedia", "3D");
     private static final Set<COSName> OF_STYLES = Set.of(COSName.TYPE, COSName.W, COSName.S, COSName.D);
 
-    /** Of two values for a key, Poppler takes the last, as PDFBox does, only in a dictionary with no more keys. */
-    private static final int MAX_KEYS_OF_A_MARK = 30;
-
     private static final Pattern XMP_FIELD =
             Pattern.compile("<([\\w:]++)>\\s*+(?:<rdf:\\w++>\\s*+<rdf:li[^>]*+>)?+([^<]++)<");
 
@@ -78,7 +75,6 @@ final class PdfInspection {
             if (WITH_FILES.contains(type)) throw new HeldBack(Verdict.HAS_FILES);
             // A redaction that is only marked has covered nothing yet.
             if (type.equals("Redact") || mark.getRectangle() == null) throw new HeldBack(Verdict.MAY_UNCOVER);
-            if (mark.getCOSObject().size() > MAX_KEYS_OF_A_MARK) throw new HeldBack(Verdict.MAY_UNCOVER);
             // Viewers recover from a malformed style in different ways, and its width can make a border a cover.
             if (mark.getCOSObject().getDictionaryObject(COSName.BS) instanceof COSDictionary style
                     && !OF_STYLES.containsAll(style.keySet())) {

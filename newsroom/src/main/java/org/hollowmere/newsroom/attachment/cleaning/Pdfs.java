@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.Deflater;
-import org.apache.pdfbox.Loader;
 import org.apache.pdfbox.cos.COSName;
 import org.apache.pdfbox.pdmodel.PDDocument;
 import org.apache.pdfbox.pdmodel.PDPage;
@@ -57,7 +56,7 @@ final class Pdfs {
     private static PDDocument open(byte[] file) throws IOException {
         SubstituteFonts.install();
         try {
-            return Loader.loadPDF(file);
+            return new StrictPdfParser(file).parse();
         } catch (InvalidPasswordException _) {
             throw new HeldBack(Verdict.LOCKED);
         }

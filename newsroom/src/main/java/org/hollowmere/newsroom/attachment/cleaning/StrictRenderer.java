@@ -8,20 +8,28 @@ import java.awt.image.BufferedImage;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.pdfbox.cos.COSArray;
+import org.apache.pdfbox.cos.COSBase;
 import org.apache.pdfbox.cos.COSDictionary;
+import org.apache.pdfbox.cos.COSDocument;
 import org.apache.pdfbox.cos.COSName;
 import org.apache.pdfbox.cos.COSNumber;
+import org.apache.pdfbox.cos.COSObjectKey;
 import org.apache.pdfbox.cos.COSStream;
 import org.apache.pdfbox.pdmodel.PDDocument;
 import org.apache.pdfbox.pdmodel.PDPage;
 import org.apache.pdfbox.pdmodel.common.PDRectangle;
 import org.apache.pdfbox.pdmodel.font.PDFont;
+import org.apache.pdfbox.pdmodel.font.PDType3CharProc;
 import org.apache.pdfbox.pdmodel.font.PDVectorFont;
+import org.apache.pdfbox.pdmodel.graphics.form.PDFormXObject;
 import org.apache.pdfbox.pdmodel.graphics.image.PDImage;
+import org.apache.pdfbox.pdmodel.graphics.image.PDInlineImage;
 import org.apache.pdfbox.pdmodel.graphics.state.RenderingMode;
 import org.apache.pdfbox.pdmodel.interactive.annotation.PDAnnotation;
 import org.apache.pdfbox.pdmodel.interactive.annotation.PDAnnotationLink;
@@ -50,6 +58,7 @@ final class StrictRenderer extends PDFRenderer {
 
     private final SubstituteFonts substitutes = new SubstituteFonts();
     private final Map<PDFont, BitSet> checked = new HashMap<>();
+    private final Set<COSBase> parsed = new HashSet<>();
 
     /** In points, on the page that is being drawn. */
     private float smallestLetter;
@@ -92,6 +101,19 @@ final class StrictRenderer extends PDFRenderer {
         return new Drawer(parameters);
     }
 
+    /** One may also be in a form, a pattern or an appearance, and each of those has a bounding box. */
+    private void checkInlinePictures(PDPage page) throws IOException {
+        if (parsed.add(page.getCOSObject())) StrictPdfParser.checkInlinePictures(page);
+        COSDocument objects = document.getDocument();
+        if (!parsed.add(objects)) return;
+        for (COSObjectKey key : List.copyOf(objects.getXrefTable().keySet())) {
+            if (objects.getObjectFromPool(key).getObject() instanceof COSStream form
+                    && form.containsKey(COSName.BBOX)) {
+                StrictPdfParser.checkInlinePictures(new PDFormXObject(form));
+            }
+        }
+    }
+
     /** As fine as its largest picture would be if that filled the page. */
     private static float scaleForPictures(PDPage page) {
         double pixels = 0;
@@ -132,7 +154,14 @@ final class StrictRenderer extends PDFRenderer {
         @Override
         public void drawImage(PDImage picture) throws IOException {
             hasTones = true;
+            if (picture instanceof PDInlineImage) checkInlinePictures(getPage());
             super.drawImage(picture);
+        }
+
+        @Override
+        protected void processType3Stream(PDType3CharProc letter, Matrix place) throws IOException {
+            if (parsed.add(letter.getCOSObject())) StrictPdfParser.checkInlinePictures(letter);
+            super.processType3Stream(letter, place);
         }
 
         @Override
