@@ -33,7 +33,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hosts keep a tip past its date until a desk has it. Desks must be able to take it then, and must let go of no other. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -65,7 +64,6 @@ class OverdueTipTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/old-disk-revives-an-expired-tip.md")
     void norIfTheJournalistWhoDeletedItHasLeft() throws Exception {
         restoreADiskAfterADeletedTipsDate(true);
     }

@@ -142,12 +142,18 @@ public final class NewsroomPolicy implements Policy {
                 };
             // It must last as long as another host may keep what it deletes.
             case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> unfetched.mayLinkTo(tombstone.header());
-            // Without it, an old disk would bring its letter back as one that nobody has fetched.
+            // Without it, a host that was cut off would bring its letter back as one that nobody has fetched.
             case NewsroomRecord.Fetched _ ->
                 !today.hasExpired(entry.expires() + MARK_DAYS_PAST_DATE)
                         && holdings.bytesOf(Records.DIRECTORY) < roomForMarks() / 2;
             case NewsroomRecord.Prekey _ -> false;
         };
+    }
+
+    @Override
+    public List<Integer> revivableKinds() {
+        return Records.select(List.of(), Kind.LETTER, Kind.PROVISIONAL_LETTER, Kind.FILES)
+                .kinds();
     }
 
     @Override

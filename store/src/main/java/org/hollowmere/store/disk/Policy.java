@@ -1,6 +1,7 @@
 package org.hollowmere.store.disk;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
@@ -52,6 +53,11 @@ public interface Policy extends Format {
     /** Whether a record stays although its day has come by both clocks. It is asked again every hour. */
     default boolean keeps(Entry entry, Holdings holdings, Today today) throws IOException {
         return false;
+    }
+
+    /** The kinds that it {@link #keeps}, and that tombstones delete. Past their date, no one old disk can bring them back. */
+    default List<Integer> revivableKinds() {
+        return List.of();
     }
 
     /** The disk has been checked, at the start or after damage. No request has used it yet. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.protocol.Place;
 import org.hollowmere.store.protocol.Range;
@@ -45,11 +46,16 @@ public record Reads(Shelf shelf) {
         });
     }
 
-    /** A place is honoured only with the salt that it was given out with. */
     public Response.Listing list(Selection selection, Place after, int limit, long salt) throws IOException {
+        return list(selection, Overdue.NONE, after, limit, salt);
+    }
+
+    /** A place is honoured only with the salt that it was given out with. */
+    public Response.Listing list(Selection selection, Overdue hidden, Place after, int limit, long salt)
+            throws IOException {
         return shelf.use(table -> {
             var end = new Place(table.end().log() ^ salt, table.end().position());
-            List<Listed> found = table.list(selection, after.log() == end.log() ? after.position() : 0, limit);
+            List<Listed> found = table.list(selection, hidden, after.log() == end.log() ? after.position() : 0, limit);
             List<Listed> lines = selection.inline()
                     ? inline(table, found.stream().map(Listed::id).toList(), 0)
                     : found;
@@ -113,6 +119,27 @@ public record Reads(Shelf shelf) {
                 : Optional.of(rows.getLast().key());
         return new Response.RangeListing(
                 rows.stream().map(RecordTable.Keyed::line).toList(), next);
+    }
+
+    /** The next of this disk's. */
+    public List<Range.Key> overdueAfter(Range.Key after, Overdue overdue) throws IOException {
+        if (overdue.kinds().isEmpty()) return List.of();
+        return shelf.use(table -> table.range(after, overdue, Range.SIZE)).stream()
+                .map(RecordTable.Keyed::key)
+                .toList();
+    }
+
+    /** For each, whether it has expired by that day, and this disk has nothing under its id. */
+    public Response.Differences findGone(List<Range.Key> keys, int day) throws IOException {
+        return shelf.use(table -> {
+            var gone = new ArrayList<Boolean>();
+            for (Range.Key key : keys) {
+                gone.add(key.expires() <= day
+                        && key.id().length == Id.SIZE
+                        && table.holding(new RecordId(key.id())).isAbsent());
+            }
+            return new Response.Differences(gone, table.end());
+        });
     }
 
     /** @param free how many of the first ids do not count toward the size */

@@ -254,10 +254,17 @@ final class RecordTable implements Holdings, Closeable {
     }
 
     List<Keyed> range(Range.Key after, Range.Key upTo, int limit) throws IOException {
+        return range(after, upTo, "TRUE", limit);
+    }
+
+    List<Keyed> range(Range.Key after, Overdue overdue, int limit) throws IOException {
+        return range(after, new Range.Key(overdue.day(), Range.Key.LAST.id()), overdue.condition(), limit);
+    }
+
+    private List<Keyed> range(Range.Key after, Range.Key upTo, String condition, int limit) throws IOException {
         return database.query(
-                """
-                SELECT expires, id, version FROM records INDEXED BY by_expiry
-                WHERE (expires, id) > (?, ?) AND (expires, id) <= (?, ?) ORDER BY expires, id LIMIT ?""",
+                "SELECT expires, id, version FROM records INDEXED BY by_expiry WHERE " + condition
+                        + " AND (expires, id) > (?, ?) AND (expires, id) <= (?, ?) ORDER BY expires, id LIMIT ?",
                 row -> new Keyed(
                         new Range.Key(row.getInt(1), Row.blob(row, 2)),
                         new Listed(0, Row.id(row, 2), row.getLong(3), new byte[0])),
@@ -329,6 +336,10 @@ final class RecordTable implements Holdings, Closeable {
 
     @Override
     public List<Listed> list(Selection selection, long afterPosition, int limit) throws IOException {
+        return list(selection, Overdue.NONE, afterPosition, limit);
+    }
+
+    List<Listed> list(Selection selection, Overdue hidden, long afterPosition, int limit) throws IOException {
         var values = new ArrayList<Object>(selection.boxes());
         values.addAll(selection.kinds());
         values.addAll(List.of(afterPosition, limit));
@@ -339,7 +350,8 @@ final class RecordTable implements Holdings, Closeable {
                         ? "INDEXED BY by_kind WHERE " + kinds
                         : "INDEXED BY by_box WHERE box IN (" + placeholders(selection.boxes()) + ") AND " + kinds;
         return database.query(
-                "SELECT position, id, version FROM records " + from + " position > ? ORDER BY position LIMIT ?",
+                "SELECT position, id, version FROM records " + from + " NOT " + hidden.condition()
+                        + " AND position > ? ORDER BY position LIMIT ?",
                 row -> new Listed(row.getLong(1), Row.id(row, 2), row.getLong(3), new byte[0]),
                 values.toArray());
     }

@@ -7,5 +7,7 @@ public enum Trust {
     /** It is one of a new group's first disks, and its host has yet to serve. */
     FOUNDING,
     /** It has once had every confirmed record. It may have been put back from a copy since. */
-    USED
+    USED,
+    /** It was empty, and the operator has accepted the loss. Its host has yet to serve. */
+    REOPENED
 }

@@ -3,12 +3,16 @@ package org.hollowmere.store.disk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.protocol.Range;
+import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.sql.Database;
 
 /** The slow passes over a disk. Each lets requests in between its steps. */
@@ -26,6 +30,21 @@ public record Upkeep(Shelf shelf, Bulk bulk) {
                 !page.isEmpty();
                 page = bulk.list(Optional.of(page.getLast().id()), true)) {
             for (Holding unfinished : page) bulk.dropIfAbandoned(unfinished.id(), today.earliest());
+        }
+    }
+
+    /** Without tombstones: for {@link Overdue} records that no other host has. */
+    public void erase(Collection<RecordId> ids) throws IOException {
+        for (Iterator<RecordId> rest = ids.iterator(); rest.hasNext(); Futures.sleep(PAUSE)) {
+            var _ = shelf.use(table -> {
+                shelf.change(table, () -> {
+                    while (rest.hasNext() && !table.isTransactionFull()) {
+                        Optional<Row> row = table.row(rest.next()).filter(it -> it.version() != Entry.TOMBSTONE);
+                        if (row.isPresent()) table.erase(row.get());
+                    }
+                });
+                return true;
+            });
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.disk.Bulk;
+import org.hollowmere.store.disk.Overdue;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.disk.Reads;
 import org.hollowmere.store.disk.Shelf;
@@ -99,9 +100,12 @@ final class Answers {
                 Selection allowed = policy.mayList(caller, selection, credential, serving)
                         .filter(it -> !it.kinds().isEmpty())
                         .orElse(null);
-                yield allowed == null
-                        ? notAllowed
-                        : reads.list(allowed, after, Entry.MAX_BATCH, allowed.equals(selection) ? 0 : 2);
+                if (allowed == null) yield notAllowed;
+                Overdue hidden = serving
+                        ? Overdue.NONE
+                        : Overdue.by(parts.network().today().network(), policy);
+                boolean isWhole = allowed.equals(selection) && hidden.kinds().isEmpty();
+                yield reads.list(allowed, hidden, after, Entry.MAX_BATCH, isWhole ? 0 : 2);
             }
             case Request.Scan(byte[] credential, Tag box, Optional<RecordId> after) ->
                 policy.mayList(caller, Selection.of(List.of(), List.of(box)), credential, serving)
@@ -117,6 +121,14 @@ final class Answers {
             case Request.Compare(List<Range> ranges) -> isPeer ? reads.compare(ranges) : notAllowed;
             case Request.ListRange(Range.Key after, Range.Key upTo) ->
                 isPeer ? reads.listRange(after, upTo) : notAllowed;
+            case Request.FindGone(List<Range.Key> keys) ->
+                isPeer
+                        ? reads.findGone(
+                                keys,
+                                parts.seat().knowsWhatIsGone()
+                                        ? parts.network().today().earliest()
+                                        : -1)
+                        : notAllowed;
             case Request.Open(byte[] warrant, boolean founding) ->
                 isOperator(caller, warrant) ? open(founding) : notAllowed;
             default -> throw new AssertionError("it is answered in any state");
@@ -147,7 +159,7 @@ final class Answers {
         return parts.shelf().read(_ -> {
             // A disk is marked as used just before its host serves. A repeated request must not show that early.
             if (parts.shelf().trust() != Trust.EMPTY) return new Response.Done();
-            parts.shelf().setTrust(founding ? Trust.FOUNDING : Trust.USED);
+            parts.shelf().setTrust(founding ? Trust.FOUNDING : Trust.REOPENED);
             parts.seat().setTrust(parts.shelf().trust());
             return new Response.Done();
         });

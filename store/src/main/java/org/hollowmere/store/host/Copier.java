@@ -8,9 +8,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.disk.Bulk;
+import org.hollowmere.store.disk.Overdue;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.disk.Reads;
 import org.hollowmere.store.disk.Shelf;
@@ -68,6 +71,9 @@ final class Copier implements AutoCloseable {
     private final AtomicBoolean hasNews = new AtomicBoolean(true);
     private Place copied = Place.START;
     private long comparedAt;
+
+    /** Whether an overdue record was left, because the peer had yet to serve. */
+    private boolean hasLeftOverdue;
 
     private volatile boolean closed;
 
@@ -153,11 +159,37 @@ final class Copier implements AutoCloseable {
         if (hasNews.getAndSet(false)) peer.tell(new Request.Hello(true));
         if (copied.equals(Place.START) || Futures.hasPassed(COMPARE_AGAIN, comparedAt)) compare();
         Standing standing = follow();
+        if (hasLeftOverdue && standing.state() == Standing.State.SERVING) {
+            hasLeftOverdue = false;
+            copied = Place.START;
+            compare();
+            standing = follow();
+        }
         peer.onCopiedAll();
 
         chunks.wake();
-        if (isAwaited) host.seat.onCopied(run.get(), round, address, standing, host.network.now());
-        return isAwaited;
+        if (!isAwaited) return false;
+        Set<RecordId> gone = round.isLast ? findGone(standing) : Set.of();
+        host.seat.onCopied(run.get(), round, address, standing, gone, host.network.now());
+        return true;
+    }
+
+    /** This disk's overdue records that the peer has let go. The peer judges by its own clocks, which may be past midnight. */
+    private Set<RecordId> findGone(Standing standing) throws IOException {
+        var gone = new LinkedHashSet<RecordId>();
+        var overdue = Overdue.by(host.network.today().latest() + 1, host.policy);
+        for (List<Range.Key> keys = reads.overdueAfter(Range.Key.FIRST, overdue);
+                !keys.isEmpty();
+                keys = reads.overdueAfter(keys.getLast(), overdue)) {
+            List<Boolean> each = peer.ask(new Request.FindGone(keys), Response.Differences.class)
+                    .each();
+            if (each.size() != keys.size()) throw new IOException("its answer is for other records");
+            if (!peer.isSameRunAs(standing)) throw new IOException("it has restarted");
+            for (int i = 0; i < keys.size(); i++) {
+                if (each.get(i)) gone.add(new RecordId(keys.get(i).id()));
+            }
+        }
+        return gone;
     }
 
     /** What the peer stores meanwhile comes later in its log. So each range is compared once, however busy it is. */
@@ -222,6 +254,7 @@ final class Copier implements AutoCloseable {
                 asked.put(peer.send(new Request.Get(ids)), ids);
             }
             var records = new ArrayList<byte[]>();
+            boolean peerServes = true;
             for (Map.Entry<HostChannel.Call, List<RecordId>> each : asked.entrySet()) {
                 List<byte[]> given =
                         peer.await(each.getKey(), Response.Records.class).each();
@@ -229,21 +262,27 @@ final class Copier implements AutoCloseable {
                 if (given.isEmpty() || given.size() > ids.size())
                     throw new IOException("its answer is for other records");
                 records.addAll(given);
+                peerServes &= peer.standing().orElseThrow().state() == Standing.State.SERVING;
                 wanted.addAll(ids.subList(given.size(), ids.size()));
             }
             hadAll &= !records.removeIf(bytes -> bytes.length == 0);
-            store(records);
+            store(records, peerServes);
         }
         return hadAll;
     }
 
-    private void store(List<byte[]> records) throws IOException {
+    private void store(List<byte[]> records, boolean peerServes) throws IOException {
         var offers = new ArrayList<Writer.Offer>();
         Today today = host.network.today();
+        Overdue doubted =
+                peerServes || !host.seat.knowsWhatIsGone() ? Overdue.NONE : Overdue.by(today.earliest(), host.policy);
         for (byte[] bytes : records) {
-
             try {
                 Entry entry = host.policy.verify(bytes);
+                if (doubted.includes(entry)) {
+                    hasLeftOverdue = true;
+                    continue;
+                }
                 // While catching up, the policy may lack the records by which it decides.
                 if (today.hasExpired(entry.expires())
                         && !host.seat.awaits(address)

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.disk.Trust;
 import org.hollowmere.store.group.Run;
@@ -15,6 +16,7 @@ import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +27,20 @@ final class Seat {
     /** One asking of all the other seats. A change of view begins the first again. */
     static final class Round {
         final View view;
-        private final boolean isLast;
+        final boolean isLast;
         private final Map<Address, Standing> heard = new HashMap<>();
+
+        /** This disk's overdue records that are gone from every host that has been heard. */
+        private List<RecordId> gone = List.of();
 
         private Round(View view, boolean isLast) {
             this.view = view;
             this.isLast = isLast;
         }
     }
+
+    /** A run that has caught up. It serves once it has erased what is gone from all the others, and marked its disk as used. */
+    record Ready(Run run, List<RecordId> gone) {}
 
     private final SeatKey key;
     private final Address address;
@@ -42,6 +50,7 @@ final class Seat {
     private Round round;
     private Trust trust = Trust.EMPTY;
     private boolean caughtUp;
+    private List<RecordId> gone = List.of();
     private boolean serving;
     private long unbrokenSince;
 
@@ -119,9 +128,12 @@ final class Seat {
     }
 
     /** All that the donor had when it gave that standing has been copied, by a copying which began in that run and round. */
-    synchronized void onCopied(Run during, Round began, Address donor, Standing standing, long now) {
+    synchronized void onCopied(
+            Run during, Round began, Address donor, Standing standing, Set<RecordId> goneThere, long now) {
         if (!during.equals(own) || began != round || !awaits(donor)) return;
         if (!standing.state().isDonor() || !standing.view().equals(round.view)) return;
+        round.gone = (round.heard.isEmpty() ? goneThere : round.gone)
+                .stream().filter(goneThere::contains).toList();
         round.heard.put(donor, standing);
         if (round.heard.size() < view().runs().size() - 1) return;
         Collection<Standing> donors = round.heard.values();
@@ -133,6 +145,7 @@ final class Seat {
                     donors.stream().mapToLong(Standing::unbrokenSince).max().orElse(0);
             unbrokenSince = isNew ? 0 : Math.clamp(unsure ? now : latest, 0, now);
             foundedIn = founding || isNew ? round.view : null;
+            gone = round.gone;
             caughtUp = true;
         } else {
             round = new Round(round.view, true);
@@ -140,14 +153,22 @@ final class Seat {
         onChange.run();
     }
 
-    /** The run that has caught up, and waits only for its disk to be marked as used. */
-    synchronized Optional<Run> readyToServe() {
-        return run().filter(_ -> caughtUp && !serving);
+    synchronized Optional<Ready> readyToServe() {
+        return run().filter(_ -> caughtUp && !serving).map(run -> new Ready(run, gone));
+    }
+
+    /**
+     * Whether its lack of an overdue record counts against a disk that has it, as in verify/models/overdue.pml. A disk that has
+     * served counts even before it has caught up, but only where a third can outvote it.
+     */
+    synchronized boolean knowsWhatIsGone() {
+        return serving || (trust == Trust.USED && view().runs().size() == Seating.SEATS);
     }
 
     synchronized void serve(Run run) {
         trust = Trust.USED;
         serving = run.equals(own);
+        if (serving) gone = List.of();
     }
 
     synchronized Standing standing(boolean hasAllChunks, int percentFull) {

@@ -246,10 +246,11 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                 return Platform.current().nanoTime();
             });
         }
-        Optional<Run> ready = seat.readyToServe();
-        if (ready.isEmpty()) return;
+        Seat.Ready ready = seat.readyToServe().orElse(null);
+        if (ready == null) return;
+        new Upkeep(shelf, bulk).erase(ready.gone());
         shelf.setTrust(Trust.USED);
-        seat.serve(ready.get());
+        seat.serve(ready.run());
         mayRetakeAtOnce = false;
         onOwnChange();
         upkeepDue.raise();

@@ -59,6 +59,9 @@ public sealed interface Request {
     /** For the group's hosts. */
     record ListRange(Range.Key after, Range.Key upTo) implements Request {}
 
+    /** For the group's hosts: which of these records it knows to have expired, and to be gone. */
+    record FindGone(List<Range.Key> keys) implements Request {}
+
     /** For the operator: an empty disk is to count as one that has caught up, because the group is new or a loss is accepted. */
     record Open(byte[] warrant, boolean founding) implements Request {}
 
@@ -82,6 +85,7 @@ public sealed interface Request {
             case 10 -> new Open(credential(in), in.flag());
             case 11 -> new GetStatus(credential(in));
             case 12 -> new Scan(credential(in), Tag.read(in), Encoding.optional(in, RecordId::read));
+            case 13 -> new FindGone(Encoding.list(in, Range.SIZE, Range.Key::read));
             default -> throw new Malformed("unknown request");
         };
     }
@@ -116,6 +120,7 @@ public sealed interface Request {
                 after.write(out.u8(9));
                 upTo.write(out);
             }
+            case FindGone(List<Range.Key> keys) -> Encoding.writeList(out.u8(13), keys, Range.Key::write);
             case Open(byte[] warrant, boolean founding) ->
                 out.u8(10).blob(warrant).flag(founding);
             case GetStatus(byte[] warrant) -> out.u8(11).blob(warrant);

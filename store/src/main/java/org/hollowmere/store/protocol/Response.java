@@ -81,7 +81,7 @@ public sealed interface Response {
             case 4 -> new Listing(Encoding.list(in, MAX_LINES, Listed::read), Place.read(in), in.flag());
             case 5 -> new Records(Encoding.list(in, Entry.MAX_BATCH, _ -> Encoding.longBlob(in, Entry.MAX_BYTES)));
             case 6 -> new Chunk(in.rest());
-            case 7 -> new Differences(Encoding.list(in, Request.MAX_RANGES, WireReader::flag), Place.read(in));
+            case 7 -> new Differences(Encoding.list(in, Range.SIZE, WireReader::flag), Place.read(in));
             case 8 ->
                 new RangeListing(Encoding.list(in, MAX_LINES, Listed::read), Encoding.optional(in, Range.Key::read));
             case 9 -> new Status(HostStatus.read(in));
