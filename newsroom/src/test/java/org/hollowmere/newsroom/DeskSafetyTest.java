@@ -21,6 +21,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.format.DecryptionKey;
 import org.hollowmere.newsroom.format.Erasure;
 import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Letter;
@@ -51,7 +52,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways in which a confirmed tip could fail to be shown to a journalist. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -277,20 +277,92 @@ class DeskSafetyTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/newcomer-cannot-erase-earlier-letters.md")
     void nobodyFetchesAThreadThatANewcomerHasDeleted(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore cy = newsroom.hire("Cy");
             SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
             newsroom.send(source, "I am Jane");
             JournalistStore ben = newsroom.hire("Ben");
             newsroom.send(source, "erase it all");
             newsroom.sync(ben);
-            var _ = newsroom.connect(ben).delete(List.of(source.thread().id()));
+            var _ = newsroom.connect(ben).delete(List.of(thread));
+
+            // Nobody has been shown the first tip, so it stays until someone has read it.
+            for (int check = 0; check < 2; check++)
+                assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_deletion_asked", 1, thread.name()));
+            assertThat(newsroom.visit(source).read().tipsStored()).isOne();
+            Export.write(ada, thread, root.resolve("read"));
+            newsroom.sync(ada);
+
+            newsroom.sync(cy);
+            assertThat(FakeNewsroom.texts(cy)).isEmpty();
+            assertThat(newsroom.visit(source).read().tipsStored()).isZero();
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("I am Jane");
+        }
+    }
+
+    @Test
+    void aColleaguesDeskErasesWhatItHasShownAndTheRepliesByItself(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceKeys other = newsroom.newSource();
+            var file = FakeNewsroom.InMemory.random("a", 1000);
+            List<ItemId> items = newsroom.visit(source)
+                    .send("I am Jane", List.of(file), Upload.ProgressListener.NONE)
+                    .items();
+            newsroom.send(other, "another thread");
+            newsroom.sync(ada);
+            Export.write(ada, source.thread().id(), root.resolve("read"));
+            Export.write(ada, other.thread().id(), root.resolve("read too"));
+            newsroom.connect(ada).reply(source.thread().id(), "Hello, Jane");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.send(source, "erase it all");
+            newsroom.sync(ben);
+            assertThat(newsroom.connect(ben).delete(List.of(source.thread().id())))
+                    .isTrue();
+            assertThat(newsroom.dial().heldAmong(items)).hasSize(2);
 
             newsroom.sync(ada);
-            assertThat(FakeNewsroom.texts(ada)).isEmpty();
+
+            assertThat(newsroom.dial().heldAmong(items)).isEmpty();
+            assertThat(newsroom.replies(source)).isEmpty();
+            assertThat(newsroom.visit(other).read().tipsStored()).isOne();
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
         }
+    }
+
+    @Test
+    void evenIfTheNumbersShowNoGapButNeverALaterTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "I am Jane");
+            newsroom.send(source, "of the third floor");
+            JournalistStore ben = newsroom.hire("Ben");
+            sendAsFirstTip(newsroom, source, "erase it all");
+            newsroom.sync(ben);
+            assertThat(newsroom.connect(ben).delete(List.of(thread))).isTrue();
+            sendAsFirstTip(newsroom, source, "later");
+
+            newsroom.sync(ada);
+            Export.write(ada, thread, root.resolve("read"));
+            newsroom.sync(ada);
+
+            assertThat(newsroom.visit(source).read().tipsStored()).isOne();
+            newsroom.sync(ben);
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("later");
+        }
+    }
+
+    private static void sendAsFirstTip(FakeNewsroom newsroom, SourceKeys source, String text) throws Exception {
+        HostGroup hosts = newsroom.dial();
+        var tip = new Letter(source.thread(), null, 0, 0, hosts.dayForWriting(), text, List.of(), null);
+        Item item = SealedLetter.tip(tip, source, hosts.directory(1), false, new SecureRandom());
+        Upload.store(hosts, item, Upload.ProgressListener.NONE);
     }
 
     @Test
@@ -323,9 +395,13 @@ class DeskSafetyTest {
             newsroom.admin.removeJournalist("Ben");
             newsroom.publish();
             SourceKeys source = newsroom.newSource();
-            newsroom.send(source, "tip");
+            List<ItemId> tip = newsroom.visit(source)
+                    .send("tip", List.of(), Upload.ProgressListener.NONE)
+                    .items();
             HostGroup hosts = newsroom.dial();
-            var erasure = new Erasure(source.thread(), 1, 0);
+            Erasure erasure = Erasure.of(
+                            source.thread(), List.of(source.thread().id()), tip)
+                    .getFirst();
             Item item = SealedLetter.erasure(
                     erasure, ben.profile().key(), hosts.dayForWriting(), hosts.directory(1), new SecureRandom());
             Upload.store(hosts, item, Upload.ProgressListener.NONE);

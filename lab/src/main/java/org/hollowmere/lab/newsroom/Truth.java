@@ -121,6 +121,7 @@ final class Truth {
         by.mayDelete.addAll(all(mail -> mail.thread == thread
                 && (by.shown.contains(mail)
                         || mail.author.equals(by.name)
+                        || isLeftToColleagues(mail, by)
                         || world.administrator.hasDismissed(mail.author))));
         by.shown.stream().filter(mail -> mail.thread == thread).forEach(by.erasing::add);
         by.shown.removeIf(mail -> mail.thread == thread);
@@ -314,12 +315,18 @@ final class Truth {
         }
     }
 
+    /** No tip is, since these journalists list their threads and never mark one as read. */
+    private static boolean isLeftToColleagues(Mail mail, SimJournalist deleter) {
+        return mail.reply && !mail.readers.contains(deleter.name);
+    }
+
     private void onDelete(SimMachine from, ItemId item) {
         deletionsSent.add(item);
         for (Mail mail : all(each -> each.letters.contains(item) || item.equals(each.files))) {
             boolean asked = mail.deletionAllowed
                     || world.journalists.stream()
-                            .anyMatch(each -> each.machine == from && each.mayDelete.contains(mail));
+                            .anyMatch(each -> each.mayDelete.contains(mail)
+                                    && (each.machine == from || isLeftToColleagues(mail, each)));
             if (isOwed(mail)) world.log.check(Rule.KEPT, asked, from.name(), "deletes " + mail + " unasked");
             mail.deletionSent = true;
         }

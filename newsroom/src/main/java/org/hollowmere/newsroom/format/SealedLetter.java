@@ -100,7 +100,7 @@ public final class SealedLetter {
         Letter letter = erasure.toLetter(JournalistId.of(journalist), day);
         BiFunction<Item.Header, byte[], Own> own =
                 (_, _) -> new Own(Bytes.random(random, MEMO), List.of(Bytes.random(random, EncryptionKey.SLOT)));
-        return seal(letter, journalist, erasure.thread().erasureBoxKey(day), false, directory, own, random);
+        return seal(letter, journalist, erasure.carrier().erasureBoxKey(day), false, directory, own, random);
     }
 
     /** Of one of this source's own tips. */
@@ -142,7 +142,7 @@ public final class SealedLetter {
                 letter,
                 item.tombstone(deleteToken),
                 seenIn(preamble.slots.getLast(), contentKey),
-                isErasure ? Optional.of(Erasure.of(letter)) : Optional.empty());
+                isErasure ? Optional.of(Erasure.in(letter)) : Optional.empty());
     }
 
     private static Item seal(

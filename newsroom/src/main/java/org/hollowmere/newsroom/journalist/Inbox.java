@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -27,7 +28,6 @@ import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.ThreadId;
-import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.SeenItems.Seen;
@@ -180,6 +180,10 @@ public final class Inbox {
 
     /** Sets or clears a mark on those of the letters that are on the desk. */
     synchronized void mark(List<ItemId> letters, Mark mark, boolean present) throws IOException {
+        mark(letters, mark, present, () -> {});
+    }
+
+    private void mark(List<ItemId> letters, Mark mark, boolean present, Database.Changes alongside) throws IOException {
         List<ItemId> changed = letters.stream()
                 .filter(id -> index.get(id)
                         .filter(entry -> entry.has(mark) != present)
@@ -193,6 +197,7 @@ public final class Inbox {
                 vault.put(Vault.Kind.LETTER, id, letter::write);
                 entries.add(Entry.of(letter));
             }
+            alongside.make();
         });
         entries.forEach(index::put);
     }
@@ -231,7 +236,7 @@ public final class Inbox {
         var deferred = new ArrayList<Deferred>();
         vault.forEach(Vault.Kind.DEFERRED, record -> deferred.add(Deferred.read(record)));
         deferred.removeIf(reply -> !threads.contains(reply.thread));
-        List<Erasure> erasures = erasuresOf(threads);
+        List<Erasure> erasures = erasuresOf(entries);
         vault.transaction(() -> {
             for (Erasure erasure : erasures) outbox.add(erasure);
             for (Deferred reply : deferred) {
@@ -239,8 +244,7 @@ public final class Inbox {
                 vault.delete(Vault.Kind.DEFERRED, reply.id);
             }
             for (Entry entry : entries) {
-                outbox.add(letter(entry.id()).tombstone());
-                if (entry.files() != null) outbox.add(entry.files().tombstone());
+                queueTombstonesOf(letter(entry.id()));
                 vault.delete(Vault.Kind.LETTER, entry.id());
                 vault.delete(Vault.Kind.WORDS, entry.id());
                 outbox.onSent(entry.id());
@@ -254,16 +258,29 @@ public final class Inbox {
                 entries.stream().map(Entry::files).filter(Objects::nonNull).toList());
     }
 
-    private List<Erasure> erasuresOf(Set<ThreadId> threads) throws IOException {
-        var erasures = new ArrayList<Erasure>();
-        for (ThreadId thread : threads) {
-            if (!lacksLettersOf(thread)) continue;
-            Contents contents = contents(thread);
-            ThreadKeys keys =
-                    letter(contents.entries().getFirst().id()).letter().thread();
-            erasures.add(new Erasure(keys, contents.countOf(false), contents.countOf(true)));
-        }
-        return erasures;
+    /** Like {@link #delete}, but only for the hosts: the letters stay on the desk. */
+    synchronized void eraseOnHosts(List<ItemId> letters) throws IOException {
+        mark(letters, Mark.ERASURE_QUEUED, true, () -> {
+            for (ItemId id : letters) queueTombstonesOf(letter(id));
+        });
+    }
+
+    private void queueTombstonesOf(StoredLetter stored) throws IOException {
+        outbox.add(stored.tombstone());
+        FilesLink files = stored.letter().files();
+        if (files != null) outbox.add(files.tombstone());
+    }
+
+    /** Numbers cannot show that a thread is whole, since a source who does not see their earlier tips begins them again. */
+    private List<Erasure> erasuresOf(List<Entry> deleted) throws IOException {
+        if (deleted.isEmpty()) return List.of();
+        return Erasure.of(
+                letter(deleted.getFirst().id()).letter().thread(),
+                deleted.stream().map(Entry::thread).distinct().toList(),
+                Stream.concat(
+                                seen.unopened().stream(),
+                                seen.all().keySet().stream().filter(this::mayBeUnopened))
+                        .toList());
     }
 
     /** While a letter is damaged, any file may be its own, so only those among {@code candidates} are erased. */

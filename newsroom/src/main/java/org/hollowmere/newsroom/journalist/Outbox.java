@@ -53,7 +53,7 @@ final class Outbox {
     }
 
     void add(Erasure erasure) throws IOException {
-        vault.put(Vault.Kind.ERASURE_TO_SEND, erasure.thread().id(), erasure::write);
+        vault.put(Vault.Kind.ERASURE_TO_SEND, erasure.digest(), erasure::write);
     }
 
     /** Whether a reply of ours still lacks its second receipt. */
@@ -92,6 +92,6 @@ final class Outbox {
     }
 
     void onSent(Erasure erasure) throws IOException {
-        vault.delete(Vault.Kind.ERASURE_TO_SEND, erasure.thread().id());
+        vault.delete(Vault.Kind.ERASURE_TO_SEND, erasure.digest());
     }
 }

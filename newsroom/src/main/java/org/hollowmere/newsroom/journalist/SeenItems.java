@@ -80,7 +80,12 @@ final class SeenItems {
         return expires <= forgottenUpTo;
     }
 
-    /** Whether the hosts may still have a letter that this desk could not open, as far as its date shows. */
+    /** The letters that this desk could not open, and that the hosts may still have. */
+    List<ItemId> unopened() {
+        return where(seen -> seen.state == State.UNOPENED);
+    }
+
+    /** Whether one of them has yet to expire. */
     boolean hasUnopened() {
         return items.values().stream()
                 .anyMatch(seen -> seen.state == State.UNOPENED && !mayHaveForgotten(seen.expires));

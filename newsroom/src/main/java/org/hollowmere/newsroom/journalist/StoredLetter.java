@@ -24,14 +24,18 @@ public record StoredLetter(
         ItemId id, String author, long arrival, Set<Mark> marks, Tombstone tombstone, Letter letter, SeenTips seen) {
     public enum Mark {
         UNREAD(1),
-        /** The hosts have a tombstone for this tip, not of our making. */
+        /** The hosts have a tombstone for this tip, at someone else's wish. */
         DELETED_ELSEWHERE(2),
         /** A reply of ours that was given up before two hosts had confirmed it. */
         NEVER_CONFIRMED(4),
         /** Its files have been deleted, or every host has answered and none had them all. */
         FILES_LOST(8),
         /** A reply came after this letter, or about then, which this desk will never show: see {@link MissingReplies}. */
-        REPLY_MISSING(16);
+        REPLY_MISSING(16),
+        /** A colleague who could not open it has deleted its thread: see {@link ColleaguesErasures}. */
+        ERASURE_ASKED(32),
+        /** Its tombstones have therefore been put in the outbox. */
+        ERASURE_QUEUED(64);
 
         private final int bit;
 
