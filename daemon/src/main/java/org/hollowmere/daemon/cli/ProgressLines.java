@@ -20,9 +20,10 @@ final class ProgressLines implements Upload.ProgressListener {
         boolean moving = stage == Upload.Stage.SENDING || stage == Upload.Stage.FETCHING;
         if (total == 0 && stage != Upload.Stage.WAITING && stage != Upload.Stage.OFFLINE) return;
         String place = stage + (moving ? " " + bytes * STEPS / total : "");
-        String left = stage == Upload.Stage.SENDING ? timeLeft.describe(bytes, total, System.nanoTime()) : "";
+        String line = stage.describe(bytes, total);
+        if (moving) line = timeLeft.appendTo(line, bytes, total, System.nanoTime());
         if (place.equals(shown)) return;
         shown = place;
-        output.progress(stage.describe(bytes, total) + (left.isEmpty() ? "" : ". " + left));
+        output.progress(line);
     }
 }

@@ -23,6 +23,7 @@ import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
+import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.Phrases;
 import org.hollowmere.newsroom.source.RandomDelay;
 import org.hollowmere.newsroom.source.ReplyExport;
@@ -295,6 +296,11 @@ final class TipCommand implements Callable<Integer> {
         @Override
         public void warning(String text) {
             System.err.println(text);
+        }
+
+        @Override
+        public Upload.ProgressListener progress() {
+            return new ProgressLines(output);
         }
 
         @Override

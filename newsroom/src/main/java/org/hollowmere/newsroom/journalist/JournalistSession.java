@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.text.TimeLeft;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
 import org.jspecify.annotations.Nullable;
@@ -152,8 +153,10 @@ public final class JournalistSession implements AutoCloseable {
             while (true) {
                 filesDue.acquire();
                 try {
-                    fileWarnings =
-                            connected().download((stage, bytes, total) -> transfer = stage.describe(bytes, total));
+                    var timeLeft = new TimeLeft();
+                    fileWarnings = connected()
+                            .download((stage, bytes, total) -> transfer =
+                                    timeLeft.appendTo(stage.describe(bytes, total), bytes, total, System.nanoTime()));
                 } catch (Problem e) {
                     fileWarnings = List.of(e.what() + " " + e.hint());
                 }

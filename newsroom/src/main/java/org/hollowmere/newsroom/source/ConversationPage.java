@@ -152,7 +152,7 @@ final class ConversationPage {
             long length = letter.attachments().get((int) index).length();
             String name = FileNames.forSaving(letter, (int) index);
             lostFile = "";
-            var file = new FileBeingSaved(name, length, request.download(name, length));
+            var file = new FileBeingSaved(name, length, request.download(name, length), Upload.ProgressListener.NONE);
             beingSaved.add(file);
             try {
                 if (session.copyFile(reply, (int) index, file)) return;

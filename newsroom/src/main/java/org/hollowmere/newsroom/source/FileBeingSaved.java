@@ -3,11 +3,13 @@ package org.hollowmere.newsroom.source;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.text.TimeLeft;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 
-/** Counts a reply's file on its way from the hosts to the browser, which shows nothing until the first byte has come. */
+/** Counts a reply's file on its way from the hosts to a disk or a browser. */
 final class FileBeingSaved extends OutputStream {
     private static final Duration STALLED_AFTER = Duration.ofSeconds(10);
 
@@ -15,13 +17,16 @@ final class FileBeingSaved extends OutputStream {
 
     private final String name;
     private final long length;
-    private final OutputStream browser;
+    private final OutputStream out;
+    private final Upload.ProgressListener listener;
+    private final TimeLeft timeLeft = new TimeLeft();
     private volatile Progress progress = new Progress(0, Platform.current().nanoTime());
 
-    FileBeingSaved(String name, long length, OutputStream browser) {
+    FileBeingSaved(String name, long length, OutputStream out, Upload.ProgressListener listener) {
         this.name = name;
         this.length = length;
-        this.browser = browser;
+        this.out = out;
+        this.listener = listener;
     }
 
     @Override
@@ -31,8 +36,9 @@ final class FileBeingSaved extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int start, int count) throws IOException {
-        browser.write(bytes, start, count);
+        out.write(bytes, start, count);
         progress = new Progress(progress.bytes + count, Platform.current().nanoTime());
+        listener.on(Upload.Stage.FETCHING, progress.bytes, length);
     }
 
     String describe() {
@@ -40,6 +46,6 @@ final class FileBeingSaved extends OutputStream {
         String counted = Text.of("source_saving", name, Text.size(last.bytes), Text.size(length));
         return Futures.hasPassed(STALLED_AFTER, last.atNanos)
                 ? counted + " " + Text.of("source_saving_stalled")
-                : counted;
+                : timeLeft.appendTo(counted, last.bytes, length, last.atNanos);
     }
 }

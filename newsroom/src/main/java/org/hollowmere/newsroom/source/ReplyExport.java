@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.attachment.SavedFiles;
+import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
@@ -21,6 +22,11 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
         void warning(String text);
 
         void remark(String text);
+
+        /** For one file that is being saved. */
+        default Upload.ProgressListener progress() {
+            return Upload.ProgressListener.NONE;
+        }
     }
 
     /** A reply is never deleted while a file of it may still be saved. A failure to save is thrown only after all have been shown. */
@@ -76,7 +82,8 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
             Path draft = SavedFiles.newDraft(to);
             try {
                 try (OutputStream out = Files.newOutputStream(draft)) {
-                    found = session.copyFile(reply, index, out);
+                    long length = reply.letter().attachments().get(index).length();
+                    found = session.copyFile(reply, index, new FileBeingSaved(name, length, out, display.progress()));
                 }
                 if (found) file = SavedFiles.save(draft, file);
             } finally {

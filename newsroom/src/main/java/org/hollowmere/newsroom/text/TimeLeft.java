@@ -9,10 +9,18 @@ public final class TimeLeft {
 
     private long firstBytes = -1;
     private long firstNanos;
+    private long lastTotal;
 
-    /** Empty until there is an estimate. */
-    public String describe(long bytes, long total, long nanoTime) {
-        if (firstBytes <= 0) {
+    /** The sentence that says how far it has come, and then the estimate if there is one. */
+    public String appendTo(String progress, long bytes, long total, long nanoTime) {
+        String left = describe(bytes, total, nanoTime);
+        return left.isEmpty() ? progress : progress + (progress.endsWith(".") ? " " : ". ") + left;
+    }
+
+    /** Empty until there is an estimate. With another total, it starts again for the next file. */
+    public synchronized String describe(long bytes, long total, long nanoTime) {
+        if (firstBytes <= 0 || total != lastTotal || bytes < firstBytes) {
+            lastTotal = total;
             firstBytes = bytes;
             firstNanos = nanoTime;
         }
