@@ -10,6 +10,7 @@ import org.hollowmere.lab.report.PlotCommand;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.FloorCommand;
 import org.hollowmere.lab.sim.SimCommand;
+import org.hollowmere.lab.transfer.TransfersCommand;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +29,7 @@ public final class Lab {
             description = "Tools for scenarios and their histories.",
             subcommands = {
                 BusyCommand.class,
+                TransfersCommand.class,
                 FloorCommand.class,
                 NewsroomSearch.class,
                 MergeCommand.class,

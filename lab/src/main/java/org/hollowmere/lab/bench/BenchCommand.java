@@ -101,9 +101,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int runAlone(Plan plan) throws BadScenario, IOException, InterruptedException, Problem {
-        // An address of its own, so that several benchmarks can share a machine.
-        long pid = ProcessHandle.current().pid();
-        List<String> lines = List.of("127.%d.%d.%d".formatted(64 + (pid >> 16), pid >> 8 & 255, pid & 255));
+        List<String> lines = List.of(Hosts.ownLoopback());
         var hosts = new Hosts(lines, plan);
         long ramp = ramp(RAMP_MILLIS_PER_ROUTER_AND_CORE
                 * plan.scenario().routers()

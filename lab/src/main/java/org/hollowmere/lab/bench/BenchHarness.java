@@ -5,17 +5,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.router.Instruments;
-import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Internet;
 import org.hollowmere.lab.bench.SharedScenarioState.Column;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Recorder;
@@ -41,9 +36,7 @@ final class BenchHarness implements Harness {
     private final int router;
     private final Path home;
     private final HistoryWriter history;
-    private final long startedAt = Deadline.monotonicClock();
-    private final NetworkEmulator emulator;
-    private final NatEmulator nat;
+    private final EmulatedLine line;
     private final @Nullable ByzantineRouter byzantine;
     private final Recorder recorder;
 
@@ -53,8 +46,7 @@ final class BenchHarness implements Harness {
         this.home = home;
         this.history = history;
         var random = new SplittableRandom();
-        emulator = new NetworkEmulator(sharedState, router, random);
-        nat = new NatEmulator(sharedState, router, random);
+        line = new EmulatedLine(sharedState, router, random);
         var honest = new HotHomes();
         byzantine = sharedState.is(router, Column.MAY_BETRAY)
                 ? new ByzantineRouter(honest, random, Deadline.monotonicClock())
@@ -80,38 +72,17 @@ final class BenchHarness implements Harness {
 
     @Override
     public PacketSink outgoing(PacketSink socket, RouterLoop loop) {
+        PacketSink beyond = line.outgoing(socket, loop);
         PacketSink network = (to, packet, length) -> {
             recorder.onPacketSent(length);
-            int receiver = sharedState.router(to);
-            // Routers that join from outside the scenario have private addresses.
-            if (receiver < 0 && Internet.PUBLIC.mayDial(to)) return;
-            long now = loop.now() - startedAt;
-            byte[] copy = nat.wrap(now, to, packet, length);
-            Endpoint real = receiver < 0 ? to : sharedState.endpoint(receiver);
-            long delay = emulator.send(now, receiver, length);
-            if (delay == 0) socket.send(real, copy, copy.length);
-            else if (delay != NetworkEmulator.LOST) loop.after(delay, () -> socket.send(real, copy, copy.length));
+            beyond.send(to, packet, length);
         };
         return byzantine == null ? network : byzantine.tap(network);
     }
 
     @Override
     public PacketSink incoming(PacketSink inside, RouterLoop loop) {
-        PacketSink measured = (from, packet, length) -> recorder.meter().receive(inside, from, packet, length);
-        PacketSink translated =
-                (from, packet, length) -> nat.unwrap(loop.now() - startedAt, from, packet, length, measured);
-        // Timers with the same deadline run in any order, so a queue keeps the packets in order.
-        Queue<Runnable> onDownlink = new ArrayDeque<>();
-        return (from, packet, length) -> {
-            long delay = emulator.receive(loop.now() - startedAt, nat.payloadLength(from, length));
-            if (delay == 0 && onDownlink.isEmpty()) {
-                translated.send(from, packet, length);
-            } else if (delay != NetworkEmulator.LOST) {
-                byte[] copy = Arrays.copyOf(packet, length);
-                onDownlink.add(() -> translated.send(from, copy, length));
-                loop.after(delay, () -> onDownlink.remove().run());
-            }
-        };
+        return line.incoming((from, packet, length) -> recorder.meter().receive(inside, from, packet, length), loop);
     }
 
     /** Runs on the router's thread, and reschedules itself. */

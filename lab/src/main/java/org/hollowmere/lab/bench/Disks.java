@@ -46,8 +46,12 @@ final class Disks {
             int destination = router.firstDestination() + i;
             directory.adoptDestinationKeys(nameOf(destination), share.plan().destinationKeys(destination));
         }
+        writeBootstrap(home, router.bootstrap());
+    }
+
+    void writeBootstrap(Path home, List<PlannedRouter.Introduction> floodfills) throws IOException {
         var cards = new ArrayList<String>();
-        for (PlannedRouter.Introduction floodfill : router.bootstrap()) {
+        for (PlannedRouter.Introduction floodfill : floodfills) {
             cards.add(RouterInfo.introduction(floodfill.identity(), sharedState.endpoint(floodfill.router()), crypto)
                     .revealText());
         }

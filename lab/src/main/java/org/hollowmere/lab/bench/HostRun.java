@@ -34,7 +34,7 @@ final class HostRun {
 
     HostRun(Share share, List<String> jvmOptions) {
         this.share = share;
-        launcher = new Launcher(share, jvmOptions);
+        launcher = new Launcher(share, RouterProcess.class, jvmOptions);
         addresses = IntStream.range(0, share.plan().destinationCount())
                 .mapToObj(
                         destination -> share.plan().destinationKeys(destination).address(crypto))

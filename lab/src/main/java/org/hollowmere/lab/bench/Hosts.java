@@ -52,6 +52,12 @@ final class Hosts {
         }
     }
 
+    /** An address for this process alone, so that several benchmarks can share a machine. */
+    static String ownLoopback() {
+        long pid = ProcessHandle.current().pid();
+        return "127.%d.%d.%d".formatted(64 + (pid >> 16), pid >> 8 & 255, pid & 255);
+    }
+
     /** The words of each line that is neither blank nor a comment. */
     static List<String[]> words(List<String> lines) {
         return lines.stream()

@@ -18,9 +18,11 @@ final class Launcher {
 
     private final Share share;
     private final List<String> extraOptions;
+    private final Class<?> routerMain;
     private final Path cache;
 
-    Launcher(Share share, List<String> extraOptions) {
+    Launcher(Share share, Class<?> routerMain, List<String> extraOptions) {
+        this.routerMain = routerMain;
         this.share = share;
         this.extraOptions = extraOptions;
         // The JVM uses a cache only with exactly the jars and options that made it.
@@ -59,7 +61,7 @@ final class Launcher {
     /** The process dies with the calling thread. */
     Process start(int router) throws IOException {
         String useCache = Files.exists(cache) ? "-XX:SharedArchiveFile=" + cache : "-Xshare:auto";
-        return start(List.of(useCache), RouterProcess.class, router, share.home(router), share.out());
+        return start(List.of(useCache), routerMain, router, share.home(router), share.out());
     }
 
     private static boolean ends(Process process) throws InterruptedException {
@@ -70,13 +72,13 @@ final class Launcher {
         }
     }
 
-    private Process start(List<String> cacheOptions, Class<?> main, int router, Path home, Path out)
-            throws IOException {
+    /** The program is given the arguments of {@link RouterProcess}, and its output goes to the log in {@code home}. */
+    Process start(List<String> options, Class<?> main, int router, Path home, Path out) throws IOException {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + root().resolve("daemon/jvm/router.options"));
         command.add("@" + root().resolve("daemon/jvm/cache.options"));
-        command.addAll(cacheOptions);
+        command.addAll(options);
         for (String name : System.getProperties().stringPropertyNames()) {
             if (name.startsWith("hollowmere.")) command.add("-D" + name + "=" + System.getProperty(name));
         }
@@ -90,7 +92,7 @@ final class Launcher {
                 .start();
     }
 
-    private static Path root() {
+    static Path root() {
         return Path.of(System.getProperty("hollowmere.home", "."));
     }
 

@@ -35,17 +35,26 @@ public final class RouterProcess {
         RouterLoop loop =
                 Daemon.start(settings(sharedState, router, home), harness).loop();
         loop.execute(() -> harness.tick(loop));
+        runUntilInputEnds(loop);
+        CompletableFuture.runAsync(harness::finish, loop).join();
+        System.exit(0);
+    }
+
+    static void runUntilInputEnds(RouterLoop loop) throws IOException {
         var _ = loop.stopped().exceptionally(crash -> {
             crash.printStackTrace();
             Runtime.getRuntime().halt(1);
             return null;
         });
         System.in.transferTo(OutputStream.nullOutputStream());
-        CompletableFuture.runAsync(harness::finish, loop).join();
-        System.exit(0);
     }
 
     static Settings settings(SharedScenarioState sharedState, int router, Path home) throws IOException {
+        return settings(sharedState, router, home, AppSettings.NONE);
+    }
+
+    static Settings settings(SharedScenarioState sharedState, int router, Path home, AppSettings apps)
+            throws IOException {
         Endpoint endpoint = sharedState.endpoint(router);
         Line.Role role = Line.Role.values()[(int) sharedState.get(router, Column.ROLE)];
         // The daemon has no profile for a source, so it runs one as a client.
@@ -67,6 +76,6 @@ public final class RouterProcess {
                 (int) sharedState.get(router, Column.MAX_GUARDS),
                 RouterConfig.SHARED_MEMORY,
                 Settings.DEFAULT_MAIL_QUOTA_MIB,
-                AppSettings.NONE);
+                apps);
     }
 }

@@ -51,6 +51,8 @@ final class SharedScenarioState implements Names {
         MAX_TUNNELS,
         MAX_GUARDS,
         HOT_DESTINATION,
+        SOCKS_PORT,
+        SAM_PORT,
         MAY_BETRAY,
         BETRAYALS,
         SKEW_MILLIS,

@@ -2,6 +2,7 @@ package org.hollowmere.lab.sim;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
@@ -140,6 +141,10 @@ final class RouterInstance {
 
     Router router() {
         return router;
+    }
+
+    void execute(long at, Consumer<Router> task) {
+        tasks.after(at - clock.now(), () -> task.accept(router));
     }
 
     boolean isFloodfill() {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.router.Router;
@@ -27,6 +28,11 @@ public final class Simulation {
     /** Told between windows how far the run has come, in the plan's time. */
     interface Watcher {
         void onProgress(Simulation simulation, long now);
+
+        /** Whether to stop before the plan's end. The history is then incomplete. */
+        default boolean hasSeenEnough() {
+            return false;
+        }
     }
 
     private final World world;
@@ -110,6 +116,11 @@ public final class Simulation {
                 .toList();
     }
 
+    /** Has a router that is up run the task in the coming window. */
+    void execute(int router, long now, Consumer<Router> task) {
+        shards.get(layout.shardOf(router)).wake(router).instance().ifPresent(instance -> instance.execute(now, task));
+    }
+
     /** The faults so far, in order, those of late events included. */
     List<Fault> faultsDealt() {
         return faultsDealt;
@@ -157,7 +168,7 @@ public final class Simulation {
         public boolean prepare() {
             start = end;
             watcher.onProgress(Simulation.this, start);
-            if (start > plan.end()) return false;
+            if (start > plan.end() || watcher.hasSeenEnough()) return false;
             end = Math.min(start + layout.windowMillis(), plan.end() + 1);
             world.routerInfos().trim();
             faultScheduler.dealUntil(end);

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.rpc;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.hollowmere.node.bridge.BridgeTransport;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.StreamNetwork;
+import org.jspecify.annotations.Nullable;
 
 /** A client-only router inside this process. It has a new identity at each start, and never touches a disk. */
 public final class ClientRouter implements AutoCloseable {
@@ -73,6 +75,23 @@ public final class ClientRouter implements AutoCloseable {
     /** For a program that may start several routers, one after another. */
     public static ClientRouter start(BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses)
             throws Problem {
+        return start(joining, savedPeers, witnesses, null, Harness.NONE);
+    }
+
+    /** For the lab, whose emulated line is at a known address. Only a testnet allows that. */
+    public static ClientRouter startInHarness(BootstrapOptions joining, InetSocketAddress address, Harness harness)
+            throws Problem {
+        if (!joining.testnet()) throw new IllegalArgumentException("a harness needs a testnet");
+        return start(joining, new byte[0], WitnessStore.inMemory(), address, harness);
+    }
+
+    private static ClientRouter start(
+            BootstrapOptions joining,
+            byte[] savedPeers,
+            WitnessStore witnesses,
+            @Nullable InetSocketAddress address,
+            Harness harness)
+            throws Problem {
         byte[] earlierWitnesses = witnesses.load();
         Crypto crypto = new SodiumCrypto();
         Internet internet = joining.testnet() ? Internet.TESTNET : Internet.PUBLIC;
@@ -91,9 +110,11 @@ public final class ClientRouter implements AutoCloseable {
         }
         try {
             boolean knowsIpv6 = RouterSetup.namesIpv6(cards, savedPeers);
-            Transport transport = joining.bridges().isEmpty()
-                    ? UdpSocket.bindForClient(0, knowsIpv6)
-                    : BridgeTransport.open(joining.bridges(), knowsIpv6);
+            Transport transport = address != null
+                    ? UdpSocket.bind(address)
+                    : joining.bridges().isEmpty()
+                            ? UdpSocket.bindForClient(0, knowsIpv6)
+                            : BridgeTransport.open(joining.bridges(), knowsIpv6);
             Endpoint endpoint = transport.endpoint();
             RouterConfig config = joining.testnet() && areOnOneMachine(cards)
                     ? RouterConfig.client(endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)
@@ -101,7 +122,7 @@ public final class ClientRouter implements AutoCloseable {
             var random = new KeystreamRandom(crypto);
             var loop = new RouterLoop(
                     transport,
-                    Harness.NONE,
+                    harness,
                     network -> new RouterSetup(
                             config,
                             Seed.generate(random),
@@ -110,7 +131,7 @@ public final class ClientRouter implements AutoCloseable {
                             crypto,
                             random,
                             network,
-                            Harness.NONE.instruments()));
+                            harness.instruments()));
             var writer = new WitnessWriter(witnesses, Thread::startVirtualThread);
             // Before the first turn, or a checkpoint could replace the earlier witnesses without naming them.
             restore(earlierWitnesses, loop.router());
