@@ -67,6 +67,8 @@ public final class RelayRoles {
 
     /** Null unless it expects relays to return, as an errand does. */
     private final @Nullable KnownPositions everKnown;
+    /** The part of those that it has seen listed in this run. The rest are cards and saved peers. */
+    private final KnownPositions everListed = new KnownPositions(new long[0]);
 
     /** The lower of two guesses, since some of the relays that it has ever known may be gone for good. */
     private long midpointIfAllReturn = POSITIONS;
@@ -138,9 +140,11 @@ public final class RelayRoles {
         listedFarEndsFrom = boundLeaving(listed, withMarginAmong(listed.length), inRoleAmong(listed.length));
         if (everKnown != null) {
             everKnown.add(listed);
+            everListed.add(listed);
+            long ofSeen = halfwayAmong(everListed.sorted());
+            long ofAll = Math.max(halfwayAmong(everKnown.sorted()), Math.min(ofSeen, aboveFullSetOfGuards(positions)));
             // Slow lines below have moved the guards' bound so far, and they stay slow when the others return.
-            midpointIfAllReturn =
-                    guardsBelow > halfway ? midpoint : Math.min(halfwayAmong(listed), halfwayAmong(everKnown.sorted()));
+            midpointIfAllReturn = guardsBelow > halfway ? midpoint : Math.min(halfwayAmong(listed), ofAll);
         }
         assert guardsBelow <= farEndsFrom : "no relay may be both a guard and a far end";
         possibleGuards = areUsual()
@@ -227,6 +231,15 @@ public final class RelayRoles {
 
     public long operatorOf(Endpoint relay) {
         return areUsual() ? internet.site(relay) : internet.subnet(relay);
+    }
+
+    /**
+     * The bound that admits as many guards as a router uses, or 0 if the role has fewer. Dead cards cost an attacker
+     * nothing, so they must not push the bound below this, and leave all tunnels to the lowest two relays.
+     */
+    private long aboveFullSetOfGuards(long[] positions) {
+        boolean full = positions.length >= GuardSet.IN_USE && positions[GuardSet.IN_USE - 1] < guardsBelow;
+        return full ? positions[GuardSet.IN_USE - 1] + 1 : 0;
     }
 
     private long[] listedPositions(RelayList relays) {

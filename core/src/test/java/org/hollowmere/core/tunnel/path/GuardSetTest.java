@@ -22,7 +22,6 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardSetTest {
     private static final PathPolicy VISITOR = new PathPolicy(GuardSet.IN_USE, PathPolicy.GuardRule.FIRST_ONLY, null);
@@ -257,7 +256,6 @@ class GuardSetTest {
 
     /** The two are then all that its calls pass through, and it asks nobody else who is alive. */
     @Test
-    @ExpectedToFail("journal/bugs/dead-cards-leave-two-guards.md")
     void cardsOfDeadRelaysDoNotLeaveItOnlyTheLowestTwo() {
         List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
                 relays.subList(0, 18).stream().map(RelayList.Entry::contact).toList(), 18, Internet.PUBLIC);
