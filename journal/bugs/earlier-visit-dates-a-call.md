@@ -1,8 +1,8 @@
 # A card of one visit can see the call of the next
 
     Findings: new
-    Status: open
-    Test: SecondRoleTest
+    Status: fixed
+    Test: ClientRouterTest
 
 If a source's program is ended and started again within minutes, a router that saw the first start may see the second visit's call, as a floodfill or as a far end of the host. After "there is no safe way", or any other failure, wait for an hour or more.
 
@@ -21,7 +21,7 @@ Three tests of `KilledDeskTest` fail if checkpoints end once the desk has connec
 The cost is a few small writes to the vault each minute while a desk is open, and after a kill a refusal can last 30 s longer. The record's format is the same.
 To hold each packet until its checkpoint is on the disk was rejected: the vault can be busy for seconds, and guards would seem dead meanwhile.
 
-**What remains.**
+**What remained.**
 
 1. A new run of a source's program knows nothing of the last. Nor does one of `newsroom publish`.
 2. A router that has heard nobody at all hands over nothing, though its packets may have arrived. It has tried peers of any role, so to count them would refuse calls for ten minutes after most starts without a line in a small network, and after a dead list of cards.
@@ -46,3 +46,13 @@ The program from before the change opened a vault that held witnesses, and fetch
 
 **Attacked again**, for the writes in the background, on real processes. A desk was killed or interrupted ten times within 90 ms of a write, and then fetched with no sign of damage. Its page was locked and unlocked eight times while its router started.
 With a read-only folder, and with every write refused by a limit on file size, it reported the disk; it worked again afterwards, also without being closed. A backup then succeeded. Nothing was found. A disk that is really full, and the races with closing, were only read.
+
+**Fix, on Linux.** The second reader's way. A program that has no vault keeps its witnesses in a key of the kernel (`KernelKey`, `WitnessStore.inKernel`), which expires ten and a half minutes after the last checkpoint.
+That covers `tip`, the source's pages, `newsroom publish` and `mail-hosts`. Kernel memory is never swapped. The key gets its timeout before any other process can see it, so a kill cannot leave it for good.
+A detached process would have worked on every system, but it shows in any list of processes, and it can be swapped. Programs on a testnet keep to their own memory, since one machine runs many testnets.
+
+`ClientRouterTest.norThatOfTheProgramsNextRun` starts two real routers whose stores share only the key's name. `SecondRoleTest.norJustAfterwardsWithOtherCards` has no kernel, and now hands the witnesses over as the driver does.
+
+**Cost.** For ten minutes after the program has ended, whoever has the user's running session can read from the key which relays and bridges it used, and when. Shutting down removes it. And a source that was refused is now refused for ten minutes, as a desk is.
+
+**This does not mend the whole kind.** Other systems, and cases 2 to 4 above, are [a bug of their own](witnesses-are-forgotten.md).

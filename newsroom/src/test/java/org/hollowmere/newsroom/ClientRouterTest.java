@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.type;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -17,6 +19,7 @@ import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.web.LocalSite;
+import org.hollowmere.node.KernelKey;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.store.platform.Futures;
 import org.junit.jupiter.api.Tag;
@@ -68,6 +71,25 @@ class ClientRouterTest {
                     var elsewhere = ClientRouter.start(relays.cards(0, 1, 2), NO_PEERS)) {
                 assertThatThrownBy(() -> next.reach(invitation)).hasMessageContaining(NO_SAFE_WAY);
                 assertThatCode(() -> elsewhere.reach(invitation)).doesNotThrowAnyException();
+            }
+        }
+    }
+
+    /** Two runs of a program share nothing but the name of the kernel's key. */
+    @Test
+    void norThatOfTheProgramsNextRun() throws Exception {
+        String name = UUID.randomUUID().toString();
+        assumeTrue(
+                KernelKey.named("probe-" + name)
+                        .filter(key -> key.write(new byte[1], Duration.ofSeconds(1)))
+                        .isPresent(),
+                "no keyring");
+        try (var relays = new LoopbackRelays(8)) {
+            try (var first = ClientRouter.start(relays.cards(0, 6, 7), NO_PEERS, WitnessStore.inKernel(name))) {
+                assertThatThrownBy(() -> first.reach(invitation)).hasMessageContaining(NO_SAFE_WAY);
+            }
+            try (var next = ClientRouter.start(relays.cards(0, 1, 2), NO_PEERS, WitnessStore.inKernel(name))) {
+                assertThatThrownBy(() -> next.reach(invitation)).hasMessageContaining(NO_SAFE_WAY);
             }
         }
     }

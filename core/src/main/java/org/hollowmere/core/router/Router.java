@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * too), then {@link #finishTurn}.
  */
 public interface Router {
+    /** How long after they were saved any of a router's witnesses can still count. */
+    long WITNESSES_MATTER_MILLIS = Witnesses.REMEMBER_MILLIS + Witnesses.AHEAD_MILLIS;
+
     static Router start(RouterSetup setup, long now, long wallClock) {
         return new AssembledRouter(setup, now, wallClock);
     }

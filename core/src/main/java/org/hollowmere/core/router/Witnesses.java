@@ -17,13 +17,13 @@ import org.hollowmere.core.wire.WireWriter;
  */
 final class Witnesses {
     /** One that has seen nothing of the router for so long has little to match a call with. */
-    private static final long REMEMBER_MILLIS = 600_000;
+    static final long REMEMBER_MILLIS = 600_000;
 
     /** Beyond this the oldest is forgotten. A router saves 255 peers. */
     private static final int MAX_REMEMBERED = 1_024;
 
     /** A checkpoint dates each witness so far ahead, and so stays true for that long while it is sent more. */
-    private static final long AHEAD_MILLIS = 30_000;
+    static final long AHEAD_MILLIS = 30_000;
 
     private record Sighting(Endpoint witness, long at, long atTheLatest) {}
 

@@ -126,10 +126,19 @@ class SecondRoleTest {
         assertThat(refused).containsExactly(true, true, true, false);
     }
 
-    /** A source's program writes nothing, so its next run does not know whom the last one dialled. */
+    /** A source's program writes no file, so its next run has the last one's witnesses from the kernel. */
     @Test
-    @ExpectedToFail("journal/bugs/earlier-visit-dates-a-call.md")
-    void norJustAfterwardsWithOtherCards() throws Refused {
+    void norJustAfterwardsWithOtherCards() throws Refused, Malformed {
+        assertNoCallInASecondVisit(true);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/witnesses-are-forgotten.md")
+    void norOnAMachineThatKeepsNothingBetweenRuns() throws Refused, Malformed {
+        assertNoCallInASecondVisit(false);
+    }
+
+    private void assertNoCallInASecondVisit(boolean keepsWitnesses) throws Refused, Malformed {
         App host = network.relays.getLast().host();
         Machine endpoint = machineOf(host.paths.getFirst().getLast());
         Machine laptop = visit(List.of(endpoint, lowestRelays().getFirst()));
@@ -137,6 +146,7 @@ class SecondRoleTest {
         Machine again =
                 network.join(lowestRelays().stream().map(Machine::introduction).toList(), laptop.endpoint);
         again.becomeClient();
+        if (keepsWitnesses) again.router().restoreWitnesses(laptop.router().savedWitnesses());
         again.hostUnpublished().connect(host).send(new Message(new byte[100]));
         network.run(10_000);
 

@@ -69,7 +69,7 @@ public final class ClientRouter implements AutoCloseable {
 
     /** Returns at once, and joins in the background. {@code savedPeers} may have no bytes. */
     public static ClientRouter start(BootstrapOptions joining, byte[] savedPeers) throws Problem {
-        return start(joining, savedPeers, WitnessStore.inMemory());
+        return start(joining, savedPeers, WitnessStore.offDisk(joining));
     }
 
     /** For a program that may start several routers, one after another. */

@@ -1,5 +1,9 @@
 package org.hollowmere.newsroom.rpc;
 
+import java.time.Duration;
+import java.util.Optional;
+import org.hollowmere.core.router.Router;
+import org.hollowmere.node.KernelKey;
 import org.hollowmere.node.problem.Problem;
 
 /**
@@ -11,6 +15,34 @@ public interface WitnessStore {
     byte[] load() throws Problem;
 
     void save(byte[] witnesses);
+
+    /** For a program that writes no file. Testnets come and go, and their relays must not count against each other. */
+    static WitnessStore offDisk(BootstrapOptions joining) {
+        return joining.testnet() ? inMemory() : inKernel("recent-peers");
+    }
+
+    /**
+     * Also hands them to this user's next program, where the system has {@linkplain KernelKey memory for that}. They are
+     * gone when a router would have forgotten the last of them.
+     */
+    static WitnessStore inKernel(String name) {
+        Optional<KernelKey> key = KernelKey.named(name);
+        Duration lifetime = Duration.ofMillis(Router.WITNESSES_MATTER_MILLIS);
+        return new WitnessStore() {
+            private volatile Optional<byte[]> refused = Optional.empty();
+
+            @Override
+            public byte[] load() {
+                return refused.or(() -> key.flatMap(KernelKey::read)).orElse(new byte[0]);
+            }
+
+            @Override
+            public void save(byte[] witnesses) {
+                boolean kept = key.isPresent() && key.get().write(witnesses, lifetime);
+                refused = kept ? Optional.empty() : Optional.of(witnesses);
+            }
+        };
+    }
 
     static WitnessStore inMemory() {
         return new WitnessStore() {

@@ -46,7 +46,7 @@ public final class SourcePages implements LocalSite.Pages {
 
     private final BootstrapOptions joining;
     private final RandomDelay beforeCalling;
-    private final WitnessStore witnesses = WitnessStore.inMemory();
+    private final WitnessStore witnesses;
     private volatile String invitationText;
     private volatile String bridgesText = "";
     private volatile @Nullable ClientRouter router;
@@ -70,6 +70,7 @@ public final class SourcePages implements LocalSite.Pages {
     public SourcePages(BootstrapOptions joining, String invitation, RandomDelay beforeCalling) {
         this.joining = joining;
         this.beforeCalling = beforeCalling;
+        witnesses = WitnessStore.offDisk(joining);
         invitationText = invitation;
     }
 
