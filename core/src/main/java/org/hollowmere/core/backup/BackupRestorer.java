@@ -116,8 +116,8 @@ final class BackupRestorer {
 
     /** Once false it stays false, so that isolating the router later cannot make it accept lists again. */
     private boolean isStranded() {
-        stranded = stranded && !source.hasJoined();
-        return stranded && env.now() >= asksFrom;
+        stranded = stranded && !(source.hasJoined() && source.canDrawHops());
+        return stranded && env.now() >= asksFrom && (!source.hasJoined() || source.hasOneFloodfill());
     }
 
     /** No list is used until every holder has had time to offer its own, so that a hostile one gains nothing by haste. */

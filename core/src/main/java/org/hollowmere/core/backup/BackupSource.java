@@ -27,6 +27,12 @@ public interface BackupSource {
     /** Whether the router has fetched the membership tables, and they list enough relays for a tunnel. */
     boolean hasJoined();
 
+    /** Whether enough of those relays are confirmed for it to draw hops. */
+    boolean canDrawHops();
+
+    /** Whether it knows floodfills in one subnet only, whose list of relays no other floodfill can confirm. */
+    boolean hasOneFloodfill();
+
     /** Whether the router has joined, and the network is so small that it knows nearly every relay. */
     boolean isNetworkSmall();
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
@@ -23,6 +24,7 @@ public final class PeerBackups {
     public static final int LAST_FRAME = BackupFormat.SIGNED_LIST;
 
     private final Environment env;
+    private final List<Contact> bootstrap;
     private final PeerLists lists;
     private final PeerListSigner signer;
     private final PeerListMirror mirror;
@@ -38,6 +40,7 @@ public final class PeerBackups {
             List<Contact> bootstrap,
             BackupSource source) {
         this.env = env;
+        this.bootstrap = bootstrap;
         lists = new PeerLists(env.crypto(), bootstrap.stream().map(Contact::id).collect(Collectors.toSet()));
         signer = new PeerListSigner(env, env.crypto().signer(identity.reveal()), source);
         mirror = new PeerListMirror(env, links, source, lists);
@@ -92,6 +95,13 @@ public final class PeerBackups {
         var out = new WireWriter();
         for (PeerList page : pages) out.blob(page.toBytes());
         return pages.isEmpty() ? Optional.empty() : Optional.of(out.toBytes());
+    }
+
+    /** The bootstrap peers that have signed this key and endpoint, in the lists that this router has. */
+    public Stream<Contact> signersNaming(Contact relay) {
+        return lists.all().stream()
+                .filter(list -> list.peers().contains(relay))
+                .flatMap(list -> bootstrap.stream().filter(peer -> peer.id().equals(list.signer())));
     }
 
     /** Handles a packet that no link accepted. */

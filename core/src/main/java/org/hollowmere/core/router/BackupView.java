@@ -43,6 +43,16 @@ record BackupView(
     }
 
     @Override
+    public boolean canDrawHops() {
+        return !netDb.relays().candidates().isEmpty();
+    }
+
+    @Override
+    public boolean hasOneFloodfill() {
+        return netDb.knownFloodfills() == 1;
+    }
+
+    @Override
     public List<Contact> publicPeers(int count) {
         return netDb.publicPeers(count);
     }

@@ -35,7 +35,7 @@ final class ClientAssembly implements Assembly {
                 lower.saved().peers(),
                 savedGuards);
         if (profile.isVisitor()) proxies.drawCardsForOneVisit();
-        netDb = lower.newNetDb(FloodfillPolicy.NEVER, proxies, this::peerLists);
+        netDb = lower.newNetDb(FloodfillPolicy.NEVER, proxies, () -> Optional.ofNullable(backups()));
         var errand = profile == Unlisted.ERRAND
                 ? new PathPolicy.Errand(() -> withProxies(witnesses), lower.introducers())
                 : null;
@@ -96,10 +96,6 @@ final class ClientAssembly implements Assembly {
 
     private List<Contact> backupHolders() {
         return backups == null ? List.of() : backups.holders();
-    }
-
-    private Optional<byte[]> peerLists() {
-        return backups == null ? Optional.empty() : backups.answerThroughProxy();
     }
 
     private final class OwnPaths implements Proxies.Paths {

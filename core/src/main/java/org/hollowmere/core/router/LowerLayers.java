@@ -55,7 +55,7 @@ record LowerLayers(
     }
 
     /** A router has proxies exactly if it is unlisted. */
-    NetDb newNetDb(FloodfillPolicy floodfill, @Nullable Proxies proxies, Supplier<Optional<byte[]>> peerLists) {
+    NetDb newNetDb(FloodfillPolicy floodfill, @Nullable Proxies proxies, Supplier<Optional<PeerBackups>> backups) {
         var offer = new RouterOffer(setup.config().endpoint(), internet(), floodfill, proxies != null);
         return new NetDb(
                 env,
@@ -68,7 +68,8 @@ record LowerLayers(
                 forwarder,
                 List.copyOf(introducers()),
                 proxies,
-                peerLists,
+                () -> backups.get().flatMap(PeerBackups::answerThroughProxy),
+                relay -> backups.get().stream().flatMap(held -> held.signersNaming(relay)),
                 setup.instruments(),
                 onTimeSynchronised);
     }

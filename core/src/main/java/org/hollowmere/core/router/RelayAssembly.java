@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.backup.PeerBackups;
 import org.hollowmere.core.link.Contact;
@@ -15,7 +16,7 @@ final class RelayAssembly implements Assembly {
     private final PeerBackups backups;
 
     RelayAssembly(LowerLayers lower, Listed profile) {
-        netDb = lower.newNetDb(profile.floodfill(), null, () -> backups().answerThroughProxy());
+        netDb = lower.newNetDb(profile.floodfill(), null, () -> Optional.of(backups()));
         circuits = lower.newCircuits(netDb, GuardRule.RENEWABLE, null);
         backups = lower.newBackups(new BackupView(lower.internet(), netDb, circuits, null));
         lower.start(backups);

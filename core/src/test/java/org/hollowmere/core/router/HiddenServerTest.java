@@ -358,7 +358,6 @@ class HiddenServerTest {
 
     /** The relays of this network refuse promotion. */
     @Test
-    @ExpectedToFail("journal/bugs/last-floodfill.md")
     void andWhenOneFloodfillIsLeft() {
         var network = new VirtualNetwork(4, 8);
         Machine server = hiddenServer(network, network.floodfills);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.tunnel.path.RelayList.Entry;
@@ -44,6 +45,27 @@ final class CorroboratedRelays {
                     .computeIfAbsent(table.position(relay), _ -> new ArrayList<>());
             ofPosition.add(new Listing(registrar, relay.asRelay()));
             if (ofPosition.size() > 1) ofPosition.forEach(listing -> witnesses.add(listing.registrar));
+        }
+    }
+
+    /**
+     * For a network with one subnet of floodfills, whose list no other can confirm: the relays in it that this router also
+     * knows from elsewhere. Nobody confirms their 0-RTT keys or capacities, so they have none, and all the same.
+     */
+    void addSecondWitness(BiPredicate<Contact, Long> isKnownApartFrom) {
+        List<List<Listing>> all = listings.values().stream()
+                .flatMap(members -> members.values().stream())
+                .toList();
+        int[] claims = all.stream()
+                .mapToInt(named -> named.getFirst().relay.upKbit())
+                .sorted()
+                .toArray();
+        for (List<Listing> named : all) {
+            Listing only = named.getFirst();
+            if (named.size() > 1 || !isKnownApartFrom.test(only.identity(), only.registrar)) continue;
+            var confirmed = new Listing(only.registrar, new Entry(only.identity(), claims[claims.length / 2]));
+            named.clear();
+            named.addAll(List.of(confirmed, confirmed)); // The floodfill's word, and the witness's.
         }
     }
 

@@ -201,7 +201,7 @@ public final class RelayRoles {
         long working = subnetsOf(preferred.stream()
                 .filter(relay -> !reputation.seemsDead(relay.contact().id()))
                 .toList());
-        return working >= MIN_TO_DRAW_FROM ? preferred : inRole(relays.candidates(), Role.GUARD);
+        return working >= MIN_TO_DRAW_FROM ? preferred : inRole(relays.lastResortGuards(), Role.GUARD);
     }
 
     /** Whether this floodfill could be drawn as a guard. It says nothing about whether it has been. */
