@@ -96,6 +96,8 @@ public final class BenchCommand implements Callable<Integer> {
         if (Files.notExists(Path.of("/proc/self/smaps_rollup"))) throw usage("bench needs Linux; sim runs anywhere");
         if (rampSeconds != null && rampSeconds < 0) throw usage("--ramp cannot be negative");
         var plan = new Plan(options.read(file));
+        if (plan.scenario().traffic().sam())
+            throw usage("Only sim takes traffic.sam; bench uses the application socket");
         Files.createDirectories(out);
         return many == null ? runAlone(plan) : runShare(plan, many);
     }

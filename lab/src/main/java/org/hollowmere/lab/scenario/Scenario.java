@@ -51,7 +51,8 @@ public record Scenario(
             double zipf,
             int hotDestinations,
             double hotShare,
-            double deadShare) {
+            double deadShare,
+            boolean sam) {
 
         int drawSize(RandomGenerator random) {
             Size size = sizes.get(SeededRandom.byShare(sizes, random));

@@ -138,7 +138,8 @@ public final class ScenarioReader {
                 in.number("zipf", 0, 10),
                 in.whole("hot_destinations", 0, routers),
                 in.share("hot_share"),
-                in.number("dead_share", 0, 1000, 0));
+                in.number("dead_share", 0, 1000, 0),
+                in.has("sam") && in.flag("sam"));
     }
 
     private static Size size(Fields in) throws BadScenario {

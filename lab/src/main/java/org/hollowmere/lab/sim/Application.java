@@ -12,6 +12,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.lab.scenario.Conversation;
 import org.hollowmere.lab.scenario.Payloads;
 import org.hollowmere.lab.scenario.PlannedRouter;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class Application {
     private static final long SLOWEST_ACK_MILLIS = 80_000;
     private static final long LONGEST_ABSENCE_MILLIS = 3_000;
+
+    /** Eight bytes in a byte stream's frame. Every message of a scenario is longer. */
+    private static final int ANSWER_BYTES = 11;
+
+    /** As the daemon's byte streams do. */
+    private static final long ANSWER_ACKED_AFTER_MILLIS = 10;
 
     private final World world;
     private final ShardContext shardContext;
@@ -76,6 +83,10 @@ final class Application {
         sender.loseRouter();
     }
 
+    private boolean usesSam() {
+        return world.plan().scenario().traffic().sam();
+    }
+
     /** A stream that a peer opened. */
     private static final class Incoming {
         final int from;
@@ -104,6 +115,7 @@ final class Application {
             try {
                 destination = router.open(
                         world.plan().destinationKeys(number), planned.line().published(), this);
+                if (usesSam()) destination.aliases().publish(I2pKeys.aliasOf(destination.address()), () -> {});
             } catch (Refused e) {
                 throw new IllegalStateException("a destination within the tunnel limit was refused", e);
             }
@@ -133,6 +145,10 @@ final class Application {
                 stream.abort(Reason.TIMEOUT);
                 return;
             }
+            if (message.data().length == ANSWER_BYTES && usesSam()) {
+                tasks.after(ANSWER_ACKED_AFTER_MILLIS, () -> stream.ack(seq));
+                return;
+            }
             Incoming state = incoming.computeIfAbsent(
                     stream, _ -> new Incoming(world.addressIndex().destination(stream.peer())));
             long position = state.received++;
@@ -149,7 +165,17 @@ final class Application {
                 respond(stream, () -> {
                     if (!prompt) shardContext.history.acked(clock.forHistory(), conversation, index);
                     stream.ack(seq);
+                    if (usesSam()) answer(stream);
                 });
+            }
+        }
+
+        /** A byte stream shows its application no receipts, so the receiver has to write back. */
+        private void answer(Stream stream) {
+            try {
+                if (stream.hasRoomFor(ANSWER_BYTES)) stream.send(new Message(new byte[ANSWER_BYTES]));
+            } catch (Refused e) {
+                throw new IllegalStateException("a stream with room refused a message", e);
             }
         }
 
@@ -177,12 +203,12 @@ final class Application {
 
         @Override
         public void onDelivered(Stream stream, long seq) {
-            sender.onDelivered(stream, seq);
+            if (!incoming.containsKey(stream)) sender.onDelivered(stream, seq);
         }
 
         @Override
         public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
-            sender.onFailed(stream, seq, outcome, reason);
+            if (!incoming.containsKey(stream)) sender.onFailed(stream, seq, outcome, reason);
         }
 
         @Override
