@@ -90,10 +90,11 @@ async def kill_all_bridges() -> None:
 
 
 async def reset_connections() -> None:
-    """Also no excuse."""
+    """Also no excuse. While every bridge is down there is nothing to reset, so it goes on until there is."""
     reset = b""
-    for _ in range(3):
+    for tries in range(1, 60):
         reset += subprocess.check_output(["ss", "-HtK", "state", "established", "sport", "=", ":443"])
         await sleep(evil.uniform(0.2, 2))
-    if not reset:
-        raise RuntimeError("this kernel cannot reset connections")
+        if reset and tries >= 3:
+            return
+    raise RuntimeError("this kernel cannot reset connections")
