@@ -10,13 +10,11 @@ Written by `scripts/journal-index`.
 - [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [A source is told that nothing is stored while the hosts keep their tip](held-tip-called-gone.md)
 - [In a surge, a mailbox with hosts is read too slowly, and says that its hosts are away](hosted-mailbox-in-a-surge.md)
 - [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
-- [A router whose round trips take over 2.4 s cannot join](line-too-slow-to-join.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
@@ -218,6 +216,7 @@ Written by `scripts/journal-index`.
 - [A mailbox that looked at its backup while that was being copied stayed offline](half-copied-mailbox-stays-offline.md)
 - [Handshakes had bounds for each destination, and none for the router](handshake-memory.md)
 - [An application that died under back-pressure kept its name](hang-up-under-back-pressure.md)
+- [A source is told that nothing is stored while the hosts keep their tip](held-tip-called-gone.md)
 - [Refusals and junk drove a router to new guards](herding-to-new-guards.md)
 - [Slow messages kept long ones out](hoarded-receive-memory.md)
 - [Among a dozen relays, a holder of backups was also a far end](holder-as-far-end-among-few.md)
@@ -261,6 +260,7 @@ Written by `scripts/journal-index`.
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
+- [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
 - [Honest applications, within every limit, exhausted the router's heap](local-buffers.md)
 - [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](locale.md)

@@ -32,6 +32,7 @@ Written by `scripts/journal-index`.
 - [Mailboxes under real power loss](mailbox-power-loss.md)
 - [Mailboxes on the store](mailboxes-on-the-store.md)
 - [What a floodfill may tell one router](marking-by-floodfills.md)
+- [A monthly cap is a line that narrows](monthly-cap.md)
 - [A line that narrows, and relays that step aside](narrow-lines.md)
 - [A network that started as two](netdb-cold-start.md)
 - [What the network database costs](netdb-cost.md)

@@ -13,7 +13,7 @@ Written by `scripts/journal-index`.
 - [Changed tests of hosts and sources, checked by someone else](changed-tests-hosts.md)
 - [The tests that changed after `1e7b7c09`](changed-tests-last.md)
 - [Tests that changed when mailboxes moved to the store](changed-tests-mailboxes.md)
-- [Changed tests of membership and peer backups, checked by someone else](changed-tests-membership.md)
+- [Tests changed with the redesign of membership](changed-tests-membership.md)
 - [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
 - [Changed tests of hosts and administrators, after the move onto the store](changed-tests-newsroom-hosts.md)
 - [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)
@@ -25,6 +25,7 @@ Written by `scripts/journal-index`.
 - [Changed tests: time, floodfills and reachability](changed-tests-time.md)
 - [Changed tests of transfers and places, checked by someone else](changed-tests-transfers.md)
 - [The tests of tunnels and guards that changed after `557cbaf4`](changed-tests-tunnels.md)
+- [Tests changed with the bridges' recovery and the routers' upkeep](changed-tests-upkeep.md)
 - [Every change until `179b17f6`](changes-until-179b17f6.md)
 - [Does each rule of congestion control have a test?](congestion-rules-tested.md)
 - [A first reader](first-reader.md)

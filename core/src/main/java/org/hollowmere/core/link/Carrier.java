@@ -33,6 +33,14 @@ public interface Carrier {
         return true;
     }
 
+    /**
+     * True for a few seconds at most, while its own connection is stuck or being replaced. Nothing is sent meanwhile, so
+     * links count no losses and no unanswered probes against their neighbours.
+     */
+    default boolean isInterrupted() {
+        return false;
+    }
+
     /** Comes before a link's first packet. */
     default void onDialling(Contact relay) {}
 }

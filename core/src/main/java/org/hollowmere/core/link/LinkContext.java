@@ -13,6 +13,7 @@ record LinkContext(
         DelayedAcks delayedAcks,
         CapacityEstimator capacity,
         LinkRtt.Ensemble ensemble,
+        LineDelay lineDelay,
         FrameMemory memory,
         LinkTable table,
         LinkListener listener,

@@ -21,6 +21,9 @@ public final class Links {
     /** If nobody has answered for so long while a link was failing, the fault may be our own line's. */
     public static final long SILENCE_MILLIS = 2_000;
 
+    /** The longest round trip for which a router waits, however slow its line is. */
+    public static final long MAX_PATIENCE_MILLIS = 5_000;
+
     /** For the limit on the uplink, when the operator has set none. */
     public static final int NO_LIMIT = Integer.MAX_VALUE;
 
@@ -92,6 +95,7 @@ public final class Links {
                 delayedAcks,
                 capacity,
                 new LinkRtt.Ensemble(),
+                new LineDelay(timers, table, id),
                 memory,
                 table,
                 listener,
@@ -180,6 +184,11 @@ public final class Links {
         return link;
     }
 
+    /** For a router that does not relay. Nobody needs to know what its uplink carries until its own frames wait for it. */
+    public void measureOnlyUnderLoad() {
+        context.capacity().checkOnlyUnderLoad();
+    }
+
     /** Stops measuring the uplink by these neighbours, which would keep their links open. */
     public void dropReflectors(Predicate<Endpoint> which) {
         context.capacity().dropReflectors(which);
@@ -243,6 +252,11 @@ public final class Links {
     /** Whether our line has worked since then, and was not down for part of that time. */
     public boolean hasLineHeldSince(long time) {
         return table.answeredAt() > time && table.resumedAt() <= time;
+    }
+
+    /** How long a round trip may take while our own line adds seconds to each, and otherwise 0. */
+    public long patienceMillis() {
+        return context.lineDelay().patienceMillis();
     }
 
     /** Tests our line once more, without showing our address to anybody new. */
@@ -346,7 +360,10 @@ public final class Links {
             if (link == null) link = answer(from, packet);
             return link != null && link.onInitiation(packet, length);
         }
-        if (link == null) return false;
+        if (link == null) {
+            if (type == Packets.RESPONSE) context.lineDelay().onResponseWithoutLink(Packets.id(packet));
+            return false;
+        }
         return switch (type) {
             case Packets.RESPONSE -> length >= Packets.RESPONSE_SIZE && link.onResponse(packet, length);
             case Packets.COOKIE -> link.onCookie(packet);

@@ -6,7 +6,6 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A router whose own line adds seconds to every round trip, as a full modem does. */
 @Tag("slow")
@@ -26,8 +25,13 @@ class SlowLineTest {
     }
 
     @Test
-    @ExpectedToFail("A dial is given up after 2.5 s, and an answer that takes over 3 s cannot set the clock.")
     void alsoIfARoundTripTakesOverThreeSeconds() throws Refused {
+        assertReachedAfterRestart(3_200);
+    }
+
+    @Test
+    void soIsAnUnlistedServerOnSuchALine() throws Refused {
+        machine.becomeHiddenServer();
         assertReachedAfterRestart(3_200);
     }
 

@@ -93,7 +93,7 @@ public final class ErrorHints {
                 "Too few routers have answered to check what they say: two in different subnets must agree. Still trying;"
                         + " more contact cards, from other people, would help.";
             case TIME ->
-                "The clock is not synchronised yet: routers in at least three subnets must answer within 3 s, and most must agree.";
+                "The clock is not synchronised yet: routers in at least three subnets must answer within 5 s, and most must agree.";
             case RELAY_LISTS -> "The router is waiting for floodfills to send their lists of relays.";
             case ROUTE ->
                 "This machine has no route to the relays, so nothing can be sent. It is offline, or it has only IPv6 and they"

@@ -243,7 +243,7 @@ final class Lookup {
                 RouterInfo replica = table.at(denial.position());
                 if (replica != null
                         && candidates.isAmongNearest(replica)
-                        && denial.isValid(replica, key, env.time().now(), env.crypto()))
+                        && denial.isValid(replica, key, env.time().latest(), env.crypto()))
                     valid.put(replica, denial.lapsed());
             }
             if (valid.size() < Replication.DENIALS_NEEDED) continue;

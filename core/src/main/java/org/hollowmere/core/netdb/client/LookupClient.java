@@ -127,7 +127,7 @@ public final class LookupClient {
      */
     private @Nullable LeaseSet usable(@Nullable Known known) {
         NetworkTime time = env.time();
-        if (known == null || !time.isSynchronised() || !known.freshness.isFresh(time.now())) return null;
+        if (known == null || !time.isSynchronised() || !known.freshness.isFresh(time.latest())) return null;
         LeaseSet all = known.leaseSet;
         List<Lease> live =
                 all.leases().stream().filter(lease -> lease.isLive(time)).toList();

@@ -128,7 +128,7 @@ public final class Publication {
         lastKey = newest.preKey();
         byte[] ciphertext = same != null ? same.ciphertext() : encrypt(newest);
         // Rounded down to a second, to hide this router's clock offset. Rounding down only shortens the validity.
-        long now = env.time().now() / 1000 * 1000;
+        long now = env.time().earliest() / 1000 * 1000;
         record = new LeaseRecord(
                 FreshnessSignature.make(signer, newest.version(), now, ciphertext, env.crypto()), ciphertext);
         chooseReplicas(record.freshness().key());

@@ -208,7 +208,7 @@ public final class Publisher implements Publication.Listener {
     }
 
     private void announce() {
-        long wait = env.time().isSynchronised() ? acknowledged - env.time().now() : MIN_GAP_MILLIS;
+        long wait = env.time().isSynchronised() ? acknowledged - env.time().earliest() : MIN_GAP_MILLIS;
         if (wait > 0 && wait <= MAX_ANNOUNCEMENT_WAIT_MILLIS) {
             announcement.after(wait);
         } else if (acknowledged > announced) {
@@ -233,7 +233,7 @@ public final class Publisher implements Publication.Listener {
             return;
         }
         long now = env.time().now();
-        LeaseSet newest = newest(leases, now / 1000 * 1000);
+        LeaseSet newest = newest(leases, env.time().latest() / 1000 * 1000);
         long firstDay = DailyKeys.day(now - DAY_OVERLAP_MILLIS);
         byDay.headMap(firstDay).clear();
         for (long day = firstDay; day <= DailyKeys.day(now + DAY_OVERLAP_MILLIS); day++) {

@@ -87,6 +87,20 @@ class NetworkClockTest {
         assertThat(clock.sampleCount()).isZero();
     }
 
+    /** All of the delay is on the way out, so the peers' clocks were read when their answers came. */
+    @Test
+    void onASlowLineItIsOneAndTheRestOfItsErrorIsKnown() {
+        clock.allowForSlowLine(() -> 5_000);
+        timers.advance(4_000);
+        hear(9, 4_000);
+
+        long trueTime = TRUE_TIME + 4_000;
+        assertThat(clock.isSynchronised()).isTrue();
+        assertThat(clock.now()).isEqualTo(trueTime + 2_000);
+        assertThat(clock.earliest()).isEqualTo(trueTime + 1_500);
+        assertThat(clock.latest()).isEqualTo(trueTime + 2_500);
+    }
+
     @Test
     void itsOwnWallClockBreaksATieOnlyOnceAllHaveAnswered() {
         ask(11);
