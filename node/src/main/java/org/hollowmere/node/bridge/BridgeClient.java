@@ -30,7 +30,10 @@ final class BridgeClient implements Lane.Listener {
     /** The time that a route gets before the next is tried too, until a round trip is known. */
     private static final int NEXT_ROUTE_MILLIS = 1_500;
 
-    /** After that it gets five round trips, of which a connection takes three, and at least this. */
+    /**
+     * After that it gets five round trips, of which a connection takes three, or twice as long as the last connection
+     * took, and at least this. Each move to another bridge makes every link migrate.
+     */
     private static final int MIN_NEXT_ROUTE_MILLIS = 500;
 
     /** Long enough for a proxy that is Tor. */
@@ -79,6 +82,7 @@ final class BridgeClient implements Lane.Listener {
     private long unanswered;
     private long unansweredSince = Timers.NEVER;
     private long workedAt;
+    private long lastDialMillis;
     private int failures;
     private @Nullable String lastFailure;
     private long connections;
@@ -105,7 +109,7 @@ final class BridgeClient implements Lane.Listener {
         check = timers.after(0, this::check);
     }
 
-    /** Returns how many were dropped. Nothing waits for a connection, since a ping that did would misjudge the time. */
+    /** Returns how many were dropped. Packets wait in the router, and only while it {@link #isInterrupted}. */
     int send(List<Parcel> parcels) {
         window.onSending(
                 bytesInFlight(), parcels.stream().mapToInt(Parcel::size).sum());
@@ -130,6 +134,11 @@ final class BridgeClient implements Lane.Listener {
         if (!workingLanes().isEmpty()) return null;
         if (connections > 0 && timers.now() - workedAt < 2 * NEXT_ROUTE_MILLIS) return null;
         return lastFailure == null ? "nothing has answered" : lastFailure;
+    }
+
+    /** Whether packets would be lost or stuck just now, though it is too early to call that {@link #trouble}. */
+    boolean isInterrupted() {
+        return lanes.areAllStuck() && trouble() == null;
     }
 
     /** The bytes that may be sent now. It is negative if more are on their way than should be. */
@@ -189,7 +198,7 @@ final class BridgeClient implements Lane.Listener {
         for (Lane lane : lanes.all()) {
             if (lane.stalledMillis() >= ABANDON_MILLIS) lanes.remove(lane);
         }
-        if (now - unansweredSince >= UNANSWERED_MILLIS + 4 * lanes.roundTripMillis()) leave();
+        if (isConnected() && now - unansweredSince >= UNANSWERED_MILLIS + 4 * lanes.roundTripMillis()) leave();
         int working = workingLanes().size();
         if (working > 0) workedAt = now;
         if (now >= nextDialAt) {
@@ -205,8 +214,8 @@ final class BridgeClient implements Lane.Listener {
     private void search() {
         if (dials.size() >= MAX_DIALS) dials.getFirst().fail("it did not answer");
         dial((current + tried++) % routes.size());
-        long roundTrip = lanes.roundTripMillis();
-        long gap = connections == 0 ? NEXT_ROUTE_MILLIS : Math.max(MIN_NEXT_ROUTE_MILLIS, 5 * roundTrip);
+        long expected = Math.max(5 * lanes.roundTripMillis(), 2 * lastDialMillis);
+        long gap = connections == 0 ? NEXT_ROUTE_MILLIS : Math.max(MIN_NEXT_ROUTE_MILLIS, expected);
         nextDialAt = timers.now() + Math.min(gap * (1 + tried / MAX_DIALS), MAX_PAUSE_MILLIS);
     }
 
@@ -259,6 +268,8 @@ final class BridgeClient implements Lane.Listener {
 
     private void onOpened(int route, Lane lane) {
         if (route != current) dropAll();
+        // No answer could come while there was no connection.
+        if (!isConnected() && unansweredSince != Timers.NEVER) unansweredSince += timers.now() - workedAt;
         current = route;
         for (Dial dial : List.copyOf(dials)) {
             if (dial.route != route && dials.remove(dial)) dial.cancel();
@@ -297,6 +308,7 @@ final class BridgeClient implements Lane.Listener {
                 return;
             }
             lane = new Lane(timers, random, connection, handshake.finish(message), BridgeClient.this);
+            lastDialMillis = timers.now() - startedAt;
             dials.remove(this);
             onOpened(route, lane);
         }

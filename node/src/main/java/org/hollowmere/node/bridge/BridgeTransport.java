@@ -45,7 +45,11 @@ public final class BridgeTransport implements Transport {
 
     /** What the router's thread knows of the client. */
     private record State(
-            int room, int kbit, long connections, @Nullable String trouble) {}
+            int room,
+            int kbit,
+            long connections,
+            boolean interrupted,
+            @Nullable String trouble) {}
 
     /** A relay that has answered this lately has been checked by the bridge in use, so its id is left out. */
     private static final int CHECKED_MILLIS = 250;
@@ -61,7 +65,7 @@ public final class BridgeTransport implements Transport {
     private final AtomicBoolean signalled = new AtomicBoolean();
     private final AtomicInteger handedOver = new AtomicInteger();
     private final AtomicLong dropped = new AtomicLong();
-    private volatile State state = new State(0, 1, 0, null);
+    private volatile State state = new State(0, 1, 0, false, null);
     private volatile Runnable signal = () -> {};
 
     // The router's thread owns these.
@@ -175,6 +179,11 @@ public final class BridgeTransport implements Transport {
     }
 
     @Override
+    public boolean isInterrupted() {
+        return state.interrupted;
+    }
+
+    @Override
     public int kbit() {
         return state.kbit;
     }
@@ -209,7 +218,7 @@ public final class BridgeTransport implements Transport {
     }
 
     private void publish() {
-        state = new State(client.room(), client.kbit(), client.connections(), client.trouble());
+        state = new State(client.room(), client.kbit(), client.connections(), client.isInterrupted(), client.trouble());
         if (client.isConnected() || client.hasFailed()) firstOutcome.complete(null);
         if (!received.isEmpty() && signalled.compareAndSet(false, true)) signal.run();
     }

@@ -55,6 +55,11 @@ final class Lanes {
         return 0;
     }
 
+    /** Whether there is none, or the other end has been silent on each for twice as long as its answer should take. */
+    boolean areAllStuck() {
+        return all.stream().allMatch(lane -> lane.stalledMillis() > 2 * (roundTripMillis() + Lane.ACK_DELAY_MILLIS));
+    }
+
     private boolean isOverdue(Lane lane) {
         return lane.waitedMillis() > roundTripMillis() + Lane.ACK_DELAY_MILLIS;
     }

@@ -11,10 +11,13 @@ import java.util.function.BiConsumer;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.link.Carrier;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.LinkListener;
 import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.link.RouterProbe;
 import org.hollowmere.core.netdb.clock.NetworkClock;
 import org.hollowmere.core.time.Timers;
@@ -40,6 +43,9 @@ final class VirtualBridges {
 
     private final Map<Endpoint, BiConsumer<Endpoint, byte[]>> listeners = new HashMap<>();
     private int hosts;
+
+    /** From a dial until the bridge has the hello. */
+    int dialMillis = 5 * ONE_WAY_MILLIS;
 
     void run(long millis) {
         for (long end = timers.now() + millis, next = timers.run(); timers.now() < end; next = timers.run())
@@ -224,6 +230,7 @@ final class VirtualBridges {
         final BridgeClient client;
         private final Endpoint address;
         private final List<Site> sites;
+        private @Nullable Links links;
 
         User(Site... sites) {
             this(newEndpoint(), Bytes.random(random, Crypto.KEY), sites);
@@ -233,7 +240,52 @@ final class VirtualBridges {
             this.address = address;
             this.sites = List.of(sites);
             List<Route> routes = this.sites.stream().map(site -> site.route).toList();
-            client = new BridgeClient(timers, crypto, random, routes, secret, this::dial, received::add);
+            client = new BridgeClient(timers, crypto, random, routes, secret, this::dial, this::onParcel);
+        }
+
+        /** A router's links, for which this client is the carrier. */
+        Links links(LinkListener listener) {
+            var dialled = new HashMap<Endpoint, RouterId>();
+            var carrier = new Carrier() {
+                @Override
+                public List<Endpoint> bridges() {
+                    return sites.stream().map(site -> site.withPort(0)).toList();
+                }
+
+                @Override
+                public int kbit() {
+                    return client.kbit();
+                }
+
+                @Override
+                public boolean hasRoom() {
+                    return client.room() > 0;
+                }
+
+                @Override
+                public boolean isInterrupted() {
+                    return client.isInterrupted();
+                }
+
+                @Override
+                public void onDialling(Contact relay) {
+                    dialled.put(relay.endpoint(), relay.id());
+                }
+            };
+            links = new Links(
+                    new Environment(crypto, random, timers, new NetworkClock(timers, 0)),
+                    Internet.PUBLIC,
+                    Seed.generate(random),
+                    Links.NO_LIMIT,
+                    (to, packet, length) -> send(new Parcel(to, dialled.get(to), Arrays.copyOf(packet, length))),
+                    carrier,
+                    listener);
+            return links;
+        }
+
+        private void onParcel(Parcel parcel) {
+            received.add(parcel);
+            if (links != null) links.receive(parcel.relay(), parcel.packet().clone(), parcel.packet().length);
         }
 
         void send(Parcel parcel) {
@@ -262,7 +314,8 @@ final class VirtualBridges {
             wire.client.listener = listener;
             site.wires.add(wire);
             if (site.frozen) return wire.client;
-            timers.after(5 * ONE_WAY_MILLIS, () -> {
+            timers.after(dialMillis, () -> {
+                if (!wire.client.open) return;
                 if (site.bridge == null) wire.reset();
                 else
                     site.bridge
