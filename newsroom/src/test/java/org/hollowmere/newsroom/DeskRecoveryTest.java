@@ -414,7 +414,7 @@ class DeskRecoveryTest {
     @Test
     void aDeskOrBackupOfAnotherVersionIsNotCalledDamaged(@TempDir Path root) throws Exception {
         Path folder = Files.createDirectory(root.resolve("old"));
-        change(folder.resolve("desk.db"), "PRAGMA user_version = 1");
+        change(folder.resolve("desk.db"), "PRAGMA user_version = 3");
         assertThatThrownBy(() -> JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE))
                 .hasMessageStartingWith(Text.of("problem_other_version", folder));
 

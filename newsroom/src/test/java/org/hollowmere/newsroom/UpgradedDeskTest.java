@@ -5,17 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Phrase;
@@ -28,7 +22,6 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
-import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.AfterEach;
@@ -90,27 +83,9 @@ class UpgradedDeskTest {
     @Test
     void itsFirstCheckSurvivesAKillAtEveryStep() throws Exception {
         Path folder = root.resolve("Ada");
-        var killed = new ArrayList<Path>();
-        var lastState = new AtomicReference<>("");
-        Thread desk = Thread.currentThread();
-        Platform real = Platform.current();
-        // The vault uses the platform before each of its statements.
-        InvocationHandler watcher = (_, method, arguments) -> {
-            if (Thread.currentThread().equals(desk) && !stateOf(folder).equals(lastState.get())) {
-                lastState.set(stateOf(folder));
-                killed.add(root.resolve("killed-" + killed.size()));
-                Disks.copy(folder, killed.getLast());
-            }
-            try {
-                return method.invoke(real, arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getTargetException();
-            }
-        };
         JournalistStore ada = newsroom.unlock(folder);
-        var watched = (Platform)
-                Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, watcher);
-        ScopedValue.where(Platform.SIMULATED, watched).call(() -> newsroom.sync(ada));
+
+        List<Path> killed = Kills.atEveryStep(folder, () -> newsroom.sync(ada));
 
         assertThat(killed).hasSizeGreaterThan(10);
         SourceKeys answered = source("answered");
@@ -189,14 +164,5 @@ class UpgradedDeskTest {
                 .isEqualTo(InMemory.random("ledger", 1000).bytes());
         assertThat(FakeNewsroom.attachment(desk, unfetched))
                 .isEqualTo(InMemory.random("scan", 2000).bytes());
-    }
-
-    private static String stateOf(Path folder) throws IOException {
-        var state = new StringBuilder();
-        try (var files = Files.walk(folder)) {
-            for (Path file : files.filter(Files::isRegularFile).sorted().toList())
-                state.append(file).append(Arrays.hashCode(Files.readAllBytes(file)));
-        }
-        return state.toString();
     }
 }

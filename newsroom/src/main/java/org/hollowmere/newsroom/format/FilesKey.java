@@ -18,8 +18,9 @@ import org.hollowmere.store.wire.Suite;
  * their nonces, so that any chunk can be made or read without those before it.
  *
  * @param length of the files together, before padding
+ * @param format that of the letter which links them
  */
-public record FilesKey(Seed secret, int day, int expires, long length) {
+public record FilesKey(Seed secret, int day, int expires, long length, ItemFormat format) {
     private static final int MIN_PADDED = 64 << 10;
 
     /** Where the content tag begins in the secret of a tip's files. */
@@ -29,6 +30,10 @@ public record FilesKey(Seed secret, int day, int expires, long length) {
     @FunctionalInterface
     public interface Plaintext {
         byte[] read(long offset, int length) throws IOException;
+    }
+
+    public FilesKey(Seed secret, int day, int expires, long length) {
+        this(secret, day, expires, length, ItemFormat.CURRENT);
     }
 
     /**
@@ -41,8 +46,9 @@ public record FilesKey(Seed secret, int day, int expires, long length) {
         return new Seed(secret);
     }
 
-    static FilesKey read(WireReader in) throws Malformed {
-        var key = new FilesKey(new Seed(in.bytes(Seed.SIZE)), Encoding.number(in), Encoding.number(in), in.i64());
+    static FilesKey read(WireReader in, ItemFormat format) throws Malformed {
+        var key =
+                new FilesKey(new Seed(in.bytes(Seed.SIZE)), Encoding.number(in), Encoding.number(in), in.i64(), format);
         if (key.length < 0 || key.length > Manifest.MAX_LENGTH) throw new Malformed("the files are too long");
         var _ = Encoding.whole(key.header().toBytes(), Item.Header::read);
         return key;
@@ -98,13 +104,13 @@ public record FilesKey(Seed secret, int day, int expires, long length) {
     private static long tag(byte[] key, String label, String text, List<Letter.Attachment> attachments) {
         var said = new WireWriter();
         Encoding.writeText(said, text);
-        Encoding.writeList(said, attachments, Letter.Attachment::write);
+        Encoding.writeList(said, attachments, (each, _) -> each.write(said, ItemFormat.CURRENT));
         return Bytes.i64(Suite.derive(key, label, said.toBytes()), 0);
     }
 
     Item.Header header() {
         var box = new MailboxTag(Suite.derive(secret.reveal(), "files box"));
-        return Item.Header.of(Item.Kind.FILES, box, day, expires, deleteToken());
+        return Item.Header.of(Item.Kind.FILES, box, day, expires, deleteToken()).in(format);
     }
 
     Seed deleteToken() {

@@ -11,8 +11,8 @@ public record FilesLink(FilesKey key, byte[] payloadDigest) {
         return new FilesLink(key, described.digest());
     }
 
-    static FilesLink read(WireReader in) throws Malformed {
-        return new FilesLink(FilesKey.read(in), in.bytes(Crypto.KEY));
+    static FilesLink read(WireReader in, ItemFormat format) throws Malformed {
+        return new FilesLink(FilesKey.read(in, format), in.bytes(Crypto.KEY));
     }
 
     void write(WireWriter out) {

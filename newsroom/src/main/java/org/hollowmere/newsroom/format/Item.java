@@ -29,16 +29,18 @@ public final class Item {
      * @param expires the day on which hosts erase it
      * @param lock the hash of the token that deletes it
      */
-    public record Header(Kind kind, boolean provisional, MailboxTag box, int day, int expires, byte[] lock) {
+    public record Header(
+            ItemFormat format, Kind kind, boolean provisional, MailboxTag box, int day, int expires, byte[] lock) {
         public static Header of(Kind kind, MailboxTag box, int day, int expires, Seed deleteToken) {
-            return new Header(kind, false, box, day, expires, lockOf(deleteToken));
+            return new Header(ItemFormat.CURRENT, kind, false, box, day, expires, lockOf(deleteToken));
         }
 
         static Header read(WireReader in) throws Malformed {
-            NewsroomFormat.version(in);
+            ItemFormat format = ItemFormat.values()[Encoding.version(in, 0, ItemFormat.CURRENT.ordinal())];
             var header = new Header(
+                    format,
                     in.oneOf(Kind.values()),
-                    in.flag(),
+                    format != ItemFormat.EARLY_1 && in.flag(),
                     new MailboxTag(in.bytes(Id.SIZE)),
                     Encoding.number(in),
                     Encoding.number(in),
@@ -54,24 +56,34 @@ public final class Item {
             return day <= today + 1 && today < expires;
         }
 
+        /** What hosts list it under. */
+        public MailboxTag listedBox() {
+            return format == ItemFormat.EARLY_1 ? box.unsigned() : box;
+        }
+
         Header withProvisional(boolean value) {
-            return new Header(kind, value, box, day, expires, lock);
+            return new Header(format, kind, value, box, day, expires, lock);
+        }
+
+        Header in(ItemFormat other) {
+            return new Header(other, kind, provisional, box, day, expires, lock);
         }
 
         byte[] toBytes() {
-            return new WireWriter()
-                    .u8(NewsroomFormat.VERSION)
-                    .u8(kind.ordinal())
-                    .flag(provisional)
-                    .bytes(box.reveal())
-                    .u32(day)
-                    .u32(expires)
-                    .bytes(lock)
-                    .toBytes();
+            var out = new WireWriter().u8(format.ordinal()).u8(kind.ordinal());
+            if (format != ItemFormat.EARLY_1) out.flag(provisional);
+            return out.bytes(box.reveal()).u32(day).u32(expires).bytes(lock).toBytes();
+        }
+
+        /** What ids, keys and signatures are made from. */
+        byte[] hashedBytes() {
+            byte[] bytes = toBytes();
+            if (format == ItemFormat.EARLY_1) bytes[0] = 1;
+            return bytes;
         }
 
         ItemId id(NewsroomId newsroom, byte[] payloadDigest) {
-            return new ItemId(Suite.hash("item", newsroom.reveal(), toBytes(), payloadDigest));
+            return new ItemId(Suite.hash("item", newsroom.reveal(), hashedBytes(), payloadDigest));
         }
 
         boolean unlockedBy(Seed deleteToken) {
@@ -118,12 +130,15 @@ public final class Item {
     public static Item read(WireReader in, NewsroomId newsroom) throws Malformed {
         Header header = Header.read(in);
         if (header.kind == Kind.FILES) return ofFiles(newsroom, header, Manifest.parse(in.rest()));
-        var item = new Item(newsroom, header, in.bytes(Crypto.SIGNATURE), in.rest(), Manifest.EMPTY);
+        boolean isSigned = header.format != ItemFormat.EARLY_1;
+        var item = new Item(newsroom, header, in.bytes(isSigned ? Crypto.SIGNATURE : 0), in.rest(), Manifest.EMPTY);
         int minPayload = header.kind == Kind.LETTER ? SealedLetter.MIN_PAYLOAD : 0;
         if (item.payload.length < minPayload || item.payload.length > SealedLetter.MAX_PAYLOAD) {
             throw new Malformed("an item's length is out of range");
         }
-        Suite.verify(header.box.reveal(), item.boxSignature, "box", item.id().reveal());
+        if (isSigned)
+            Suite.verify(
+                    header.box.reveal(), item.boxSignature, "box", item.id().reveal());
         return item;
     }
 
@@ -133,6 +148,10 @@ public final class Item {
 
     public ItemId id() {
         return header.id(newsroom, digest);
+    }
+
+    public boolean isSigned() {
+        return boxSignature.length > 0;
     }
 
     public Header header() {

@@ -9,16 +9,17 @@ import org.hollowmere.store.wire.Encoding;
 /** A name in a roster. As text it is the card that a journalist gives to the newsroom's administrator. */
 public record Journalist(JournalistId id, String name) {
     private static final String PREFIX = "hollowmere:journalist:";
+    private static final int VERSION = 2;
 
     public static Journalist parse(String card) throws Malformed {
         return Encoding.whole(Encoding.unarmour(PREFIX, card), in -> {
-            NewsroomFormat.version(in);
+            Encoding.version(in, 1, VERSION);
             return read(in);
         });
     }
 
     public String card() {
-        return Encoding.armour(PREFIX, Encoding.bytesOf(out -> write(out.u8(NewsroomFormat.VERSION))));
+        return Encoding.armour(PREFIX, Encoding.bytesOf(out -> write(out.u8(VERSION))));
     }
 
     public static Journalist read(WireReader in) throws Malformed {

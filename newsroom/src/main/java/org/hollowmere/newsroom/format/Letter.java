@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
@@ -45,15 +46,16 @@ public record Letter(
      * @param cleaned whether the author says that this is a copy without the file's metadata
      */
     public record Attachment(String name, long length, boolean cleaned) {
-        static Attachment read(WireReader in) throws Malformed {
+        static Attachment read(WireReader in, ItemFormat format) throws Malformed {
             String name = Encoding.text(in, MAX_FILE_NAME_BYTES);
             long length = in.i64();
             if (length < 0 || length > Manifest.MAX_LENGTH) throw new Malformed("an attachment is too long");
-            return new Attachment(name, length, in.flag());
+            return new Attachment(name, length, format != ItemFormat.EARLY_1 && in.flag());
         }
 
-        void write(WireWriter out) {
-            out.blob(name.getBytes(UTF_8)).i64(length).flag(cleaned);
+        void write(WireWriter out, ItemFormat format) {
+            out.blob(name.getBytes(UTF_8)).i64(length);
+            if (format != ItemFormat.EARLY_1) out.flag(cleaned);
         }
 
         @Override
@@ -62,15 +64,15 @@ public record Letter(
         }
     }
 
-    public static Letter read(WireReader in) throws Malformed {
+    public static Letter read(WireReader in, ItemFormat format) throws Malformed {
         ThreadKeys thread = ThreadKeys.read(in);
         JournalistId journalist = in.flag() ? new JournalistId(in.bytes(Id.SIZE)) : null;
         int number = Encoding.number(in);
         int answers = Encoding.number(in);
         int day = Encoding.number(in);
         String text = Encoding.text(in, MAX_TEXT_BYTES);
-        List<Attachment> attachments = Encoding.list(in, MAX_ATTACHMENTS, Attachment::read);
-        FilesLink files = attachments.isEmpty() ? null : FilesLink.read(in);
+        List<Attachment> attachments = Encoding.list(in, MAX_ATTACHMENTS, _ -> Attachment.read(in, format));
+        FilesLink files = attachments.isEmpty() ? null : FilesLink.read(in, format);
 
         if (files != null
                 && files.key().length()
@@ -88,7 +90,10 @@ public record Letter(
         out.flag(journalist != null);
         if (journalist != null) out.bytes(journalist.reveal());
         Encoding.writeText(out.u32(number).u32(answers).u32(day), text);
-        Encoding.writeList(out, attachments, Attachment::write);
+        Encoding.writeList(
+                out,
+                attachments,
+                (each, _) -> each.write(out, requireNonNull(files).key().format()));
         if (files != null) files.write(out);
     }
 

@@ -16,4 +16,9 @@ public final class MailboxTag extends Id {
     static MailboxTag of(Seed boxKey) {
         return new MailboxTag(Suite.publicKey(boxKey));
     }
+
+    /** Where items that nothing signs for are listed, so that they cannot be put among those that are signed. */
+    MailboxTag unsigned() {
+        return new MailboxTag(Suite.hash("unsigned box", reveal()));
+    }
 }

@@ -30,6 +30,7 @@ public record Memo(int number, long textTag, @Nullable ItemId files) {
 
     static Memo read(WireReader in) throws Malformed {
         int number = Encoding.number(in);
+        if (in.remaining() == 0) return new Memo(number, 0, null); // Of the earliest format.
         long textTag = in.i64();
         byte[] files = in.bytes(Id.SIZE);
         return new Memo(number, textTag, Arrays.equals(files, new byte[Id.SIZE]) ? null : new ItemId(files));

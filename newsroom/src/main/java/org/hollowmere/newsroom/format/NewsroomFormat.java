@@ -4,22 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.hollowmere.core.crypto.Argon2id;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.store.wire.Encoding;
 
 /** What the newsroom's formats have in common. */
 public final class NewsroomFormat {
-    public static final int VERSION = 2;
     public static final int MAX_NAME_BYTES = 80;
 
     /** What it costs to try one guess at a phrase. */
     static final Argon2id STRETCH = new Argon2id(3, 256);
 
     private NewsroomFormat() {}
-
-    public static void version(WireReader in) throws Malformed {
-        Encoding.version(in, VERSION, VERSION);
-    }
 
     /** A name is shown to people as proof of who is speaking, so it may not hide or reorder anything. */
     public static String name(String name) throws Malformed {

@@ -18,7 +18,10 @@ public record ResumeNote(FilesLink files, Tombstone tombstone) {
 
     public static ResumeNote open(Item item, SourceKeys source) throws Malformed {
         if (item.header().kind() != Item.Kind.NOTE) throw new Malformed("it is not a note");
-        FilesLink files = Encoding.whole(Suite.open(source.ownKey(item.header()), 0, item.payload()), FilesLink::read);
+        if (item.header().format() != ItemFormat.CURRENT) throw new Malformed("no new letter can link its files");
+        FilesLink files = Encoding.whole(
+                Suite.open(source.ownKey(item.header()), 0, item.payload()),
+                in -> FilesLink.read(in, ItemFormat.CURRENT));
         return new ResumeNote(files, item.tombstone(deleteToken(files)));
     }
 

@@ -28,6 +28,11 @@ public record RosterEntry(Statement statement, byte[] signature) {
      * @param origin tells those apart. It is 0 for a newsroom that was not migrated.
      */
     public record Founding(String name, long origin) implements Statement {
+        /** Whether the newsroom may hold mail of {@link ItemFormat#EARLY_1}. Any other migration has an odd origin. */
+        public boolean hasEarlyMail() {
+            return origin != 0 && origin % 2 == 0;
+        }
+
         @Override
         public void write(WireWriter out) {
             Encoding.writeText(out.u8(FOUNDING).i64(origin), name);

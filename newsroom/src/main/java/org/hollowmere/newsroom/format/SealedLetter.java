@@ -44,9 +44,9 @@ public final class SealedLetter {
 
     /** What comes before the encrypted letter. */
     private record Preamble(byte[] memo, byte[] commitment, List<byte[]> slots) {
-        static Preamble read(WireReader in) throws Malformed {
+        static Preamble read(WireReader in, ItemFormat format) throws Malformed {
             return new Preamble(
-                    in.bytes(MEMO),
+                    in.bytes(format == ItemFormat.EARLY_1 ? Integer.BYTES + Crypto.TAG : MEMO),
                     in.bytes(Crypto.KEY),
                     Encoding.list(in, MAX_SLOTS, _ -> in.bytes(EncryptionKey.SLOT)));
         }
@@ -56,7 +56,7 @@ public final class SealedLetter {
         }
 
         byte[] context(NewsroomId newsroom, Item.Header header) {
-            return Suite.hash("letter context", newsroom.reveal(), header.toBytes(), Encoding.bytesOf(this::write));
+            return Suite.hash("letter context", newsroom.reveal(), header.hashedBytes(), Encoding.bytesOf(this::write));
         }
     }
 
@@ -105,7 +105,8 @@ public final class SealedLetter {
 
     /** Of one of this source's own tips. */
     public static Memo memo(Item tip, SourceKeys source) throws Malformed {
-        byte[] sealed = new WireReader(tip.payload()).bytes(MEMO);
+        byte[] sealed =
+                Preamble.read(new WireReader(tip.payload()), tip.header().format()).memo;
         return Encoding.whole(Suite.open(source.ownKey(tip.header()), 0, sealed), Memo::read);
     }
 
@@ -113,7 +114,7 @@ public final class SealedLetter {
         Item.Header header = item.header();
         if (header.kind() != Item.Kind.LETTER) throw new Malformed("it is not a letter");
         var payload = new WireReader(item.payload());
-        Preamble preamble = Preamble.read(payload);
+        Preamble preamble = Preamble.read(payload, header.format());
         byte[] contentKey = key.unwrap(preamble.slots);
         // Poly1305 does not commit to its key: without this, two readers could be shown different letters.
         if (!MessageDigest.isEqual(preamble.commitment, commitment(contentKey))) {
@@ -125,14 +126,14 @@ public final class SealedLetter {
         var in = new WireReader(body);
         byte[] signature = in.bytes(Crypto.SIGNATURE);
         var deleteToken = new Seed(in.bytes(Seed.SIZE));
-        Letter letter = Letter.read(in);
+        Letter letter = Letter.read(in, header.format());
         byte[] plain = Encoding.bytesOf(letter::write);
         if (!Arrays.equals(body, body(signature, deleteToken, plain))) throw new Malformed("it is not canonical");
         Suite.verify(letter.authorKey(), signature, "letter", context, plain);
-        boolean inReplyBox = header.box().equals(letter.thread().replyBox(letter.day()));
+        boolean inReplyBox = letter.thread().isInReplyBox(header);
         boolean isErasure = letter.isReply()
                 && !inReplyBox
-                && header.box().equals(MailboxTag.of(letter.thread().erasureBoxKey(letter.day())));
+                && header.listedBox().equals(MailboxTag.of(letter.thread().erasureBoxKey(letter.day())));
         if (letter.day() != header.day()
                 || letter.isReply() != (inReplyBox || isErasure)
                 || !header.unlockedBy(deleteToken)) {

@@ -25,6 +25,11 @@ public record SourceKeys(NewsroomId newsroom, Seed secret) {
         return MailboxTag.of(boxKey(day));
     }
 
+    public boolean isInOwnBox(Item.Header header) {
+        int day = header.day();
+        return header.listedBox().equals(header.format() == ItemFormat.EARLY_1 ? thread().earlyTipBox(day) : box(day));
+    }
+
     /** The number of the tip that was deleted. Empty for any other tombstone, and for a tip by an earlier version. */
     public OptionalInt numberOfTip(Tombstone tombstone) {
         return DeleteToken.numberIn(
@@ -38,6 +43,6 @@ public record SourceKeys(NewsroomId newsroom, Seed secret) {
 
     /** Encrypts what a source writes for their own later use. The header is unique, so the key is used once. */
     byte[] ownKey(Item.Header header) {
-        return Suite.derive(secret.reveal(), "source own key", header.toBytes());
+        return Suite.derive(secret.reveal(), "source own key", header.hashedBytes());
     }
 }

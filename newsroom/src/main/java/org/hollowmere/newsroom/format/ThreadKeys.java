@@ -30,6 +30,23 @@ public record ThreadKeys(byte[] signingKey, Seed boxKey, EncryptionKey replyKey)
         return MailboxTag.of(replyBoxKey(day));
     }
 
+    /** For {@link ItemFormat#EARLY_1}. */
+    public MailboxTag earlyTipBox(int day) {
+        return new MailboxTag(Suite.derive(
+                        boxKey.reveal(), "source box", new WireWriter().u32(day).toBytes()))
+                .unsigned();
+    }
+
+    /** For {@link ItemFormat#EARLY_1}. */
+    public MailboxTag earlyReplyBox(int day) {
+        return new MailboxTag(replyBoxKey(day).reveal()).unsigned();
+    }
+
+    boolean isInReplyBox(Item.Header header) {
+        int day = header.day();
+        return header.listedBox().equals(header.format() == ItemFormat.EARLY_1 ? earlyReplyBox(day) : replyBox(day));
+    }
+
     /** The number of the reply that was deleted. Empty for any other tombstone, and for a reply by an earlier version. */
     public OptionalInt numberOfReply(Tombstone tombstone) {
         return DeleteToken.numberIn(

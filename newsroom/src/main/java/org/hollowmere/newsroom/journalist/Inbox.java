@@ -91,7 +91,7 @@ public final class Inbox {
     public synchronized void label(ThreadId thread, UnaryOperator<Labels> change) throws IOException {
         Labels changed = change.apply(index.labelsOf(thread));
         if (changed.equals(index.labelsOf(thread)) || index.entriesOf(thread).isEmpty()) return;
-        save(thread, changed);
+        save(vault, thread, changed);
         index.label(thread, changed);
     }
 
@@ -145,7 +145,7 @@ public final class Inbox {
         if (changed.isEmpty()) return;
         try {
             vault.transaction(() -> {
-                for (Map.Entry<ThreadId, Labels> each : changed.entrySet()) save(each.getKey(), each.getValue());
+                for (Map.Entry<ThreadId, Labels> each : changed.entrySet()) save(vault, each.getKey(), each.getValue());
             });
             changed.forEach(index::label);
         } catch (IOException _) {
@@ -346,7 +346,7 @@ public final class Inbox {
         Labels withoutDraft = labels.withDraft("", false);
         add(reply.item(), letter, () -> {
             outbox.add(reply);
-            if (wasDraft) save(thread, withoutDraft);
+            if (wasDraft) save(vault, thread, withoutDraft);
         });
         if (wasDraft) index.label(thread, withoutDraft);
     }
@@ -357,7 +357,7 @@ public final class Inbox {
         StoredLetter letter = arrived.withArrival(index.nextArrival());
         seen.put(Map.of(id, Seen.of(item.header(), State.OPENED)), () -> {
             vault.put(Vault.Kind.LETTER, id, letter::write);
-            saveWords(id, letter.letter());
+            saveWords(vault, id, letter.letter());
             alongside.make();
         });
 
@@ -421,7 +421,7 @@ public final class Inbox {
     }
 
     /** A record of their own, because parsing a letter checks its keys, which would be most of a search's time. */
-    private void saveWords(ItemId id, Letter letter) throws IOException {
+    static void saveWords(Vault vault, ItemId id, Letter letter) throws IOException {
         vault.put(
                 Vault.Kind.WORDS,
                 id,
@@ -429,7 +429,7 @@ public final class Inbox {
                         .bytes(Search.wordsOf(letter).getBytes(UTF_8)));
     }
 
-    private void save(ThreadId thread, Labels changed) throws IOException {
+    static void save(Vault vault, ThreadId thread, Labels changed) throws IOException {
         vault.put(Vault.Kind.LABELS, thread, out -> changed.write(out.bytes(thread.reveal())));
     }
 }

@@ -49,6 +49,7 @@ public final class JournalistStore implements AutoCloseable {
         profile = vault.get(Vault.Kind.PROFILE, null, Profile::read)
                 .orElseThrow(() -> new IOException("the record of its keys is damaged"));
         NewsroomId newsroom = profile.invitation().newsroom();
+        new DeskUpgrade(vault, newsroom).runIfDue();
         warnings = new StoredWarnings(vault);
         keyring = new Keyring(vault, warnings);
         attachments = new AttachmentStore(folder.resolve(FILES), vault, newsroom, warnings);

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -22,6 +24,7 @@ import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.newsroom.upgrade.OldDesk;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
@@ -73,6 +76,9 @@ final class Keyring {
     private final Vault vault;
     private final StoredWarnings warnings;
     private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
+    /** Further keys for some of those weeks, which only a desk of format 1 has. */
+    private final List<Entry> outranked = new ArrayList<>();
+
     private Chain chain;
 
     /** Whether the stored chain is damaged, and the one in memory was drawn in its place. */
@@ -85,6 +91,7 @@ final class Keyring {
             Entry entry = Entry.read(record);
             entries.put(entry.week, entry);
         });
+        vault.forEach(Vault.Kind.OUTRANKED_PREKEY, record -> outranked.add(Entry.read(record)));
         Optional<Chain> stored = vault.get(Vault.Kind.CHAIN, null, Chain::read);
         chainIsNew = stored.isEmpty();
         chain = stored.orElseGet(() -> new Chain(randomSeed(), entries.isEmpty() ? 0 : entries.lastKey() + 1));
@@ -96,13 +103,33 @@ final class Keyring {
         vault.put(Vault.Kind.GENERATION, null, out -> out.u32(0));
     }
 
-    synchronized Optional<SealedLetter.Opened> open(Item item) {
-        Entry entry = entries.get(Days.week(item.header().day()));
-        try {
-            return entry == null ? Optional.empty() : Optional.of(SealedLetter.open(item, entry.key()));
-        } catch (Malformed _) {
-            return Optional.empty();
+    /** Replaces a desk's prekeys of format 1, and begins the chain where they end. */
+    static void adopt(Vault vault, List<OldDesk.Prekey> prekeys) throws IOException {
+        var newest = new TreeMap<Integer, Integer>();
+        prekeys.forEach(old -> newest.merge(old.week(), old.generation(), Math::max));
+        for (OldDesk.Prekey old : prekeys) {
+            boolean wins = old.generation() == requireNonNull(newest.get(old.week()));
+            vault.delete(Vault.Kind.PREKEY, old.seed());
+            vault.put(
+                    wins ? Vault.Kind.PREKEY : Vault.Kind.OUTRANKED_PREKEY,
+                    old.seed(),
+                    new Entry(old.seed(), old.week(), old.eraseOn())::write);
         }
+        vault.put(Vault.Kind.CHAIN, null, new Chain(randomSeed(), newest.isEmpty() ? 0 : newest.lastKey() + 1)::write);
+        if (!newest.isEmpty()) vault.put(Vault.Kind.GENERATION, null, out -> out.u32(Collections.max(newest.values())));
+    }
+
+    synchronized Optional<SealedLetter.Opened> open(Item item) {
+        int week = Days.week(item.header().day());
+        for (Entry entry : Stream.concat(Stream.ofNullable(entries.get(week)), outranked.stream())
+                .toList()) {
+            try {
+                if (entry.week == week) return Optional.of(SealedLetter.open(item, entry.key()));
+            } catch (Malformed _) {
+                // It may be sealed to another key of that week.
+            }
+        }
+        return Optional.empty();
     }
 
     /** The roster may have lengthened the retention since a key was made. */
@@ -118,6 +145,11 @@ final class Keyring {
             if (entry.eraseOn > today) continue;
             vault.delete(Vault.Kind.PREKEY, entry.seed);
             entries.remove(entry.week);
+        }
+        for (Entry entry : List.copyOf(outranked)) {
+            if (entries.containsKey(entry.week)) continue;
+            vault.delete(Vault.Kind.OUTRANKED_PREKEY, entry.seed);
+            outranked.remove(entry);
         }
     }
 

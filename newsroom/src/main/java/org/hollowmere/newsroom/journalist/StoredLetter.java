@@ -51,13 +51,18 @@ public record StoredLetter(
 
     /** Earlier versions wrote nothing after the letter. */
     static StoredLetter read(WireReader in) throws Malformed {
+        ItemId id = ItemId.read(in);
+        String author = Encoding.text(in);
+        long arrival = in.i64();
+        Set<Mark> marks = readMarks(in);
+        Tombstone tombstone = Tombstone.read(in);
         return new StoredLetter(
-                ItemId.read(in),
-                Encoding.text(in),
-                in.i64(),
-                readMarks(in),
-                Tombstone.read(in),
-                Letter.read(in),
+                id,
+                author,
+                arrival,
+                marks,
+                tombstone,
+                Letter.read(in, tombstone.header().format()),
                 in.remaining() > 0 ? SeenTips.read(in) : SeenTips.UNKNOWN);
     }
 

@@ -27,6 +27,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.upgrade.OldDesk;
 import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
@@ -74,11 +75,16 @@ final class Vault implements Closeable {
         VIEW,
         LOG_CURSOR,
         UNBROKEN_SINCE,
-        PUBLISHED
+        PUBLISHED,
+        OUTRANKED_PREKEY,
+        CANARY,
+        EPOCH,
+        LOST_MAIL
     }
 
     /** Only earlier versions wrote these. They go at the first check. */
-    static final Set<Kind> OBSOLETE = Set.of(Kind.ROSTER, Kind.CURSOR, Kind.CHECKPOINT);
+    static final Set<Kind> OBSOLETE =
+            Set.of(Kind.ROSTER, Kind.CURSOR, Kind.CHECKPOINT, Kind.CANARY, Kind.EPOCH, Kind.LOST_MAIL);
 
     @FunctionalInterface
     interface Visitor {
@@ -160,7 +166,16 @@ final class Vault implements Closeable {
 
     /** Fails unless this version can read the file. It needs no passphrase. */
     static void checkVersion(Path file) throws IOException {
-        Database.open(file, VERSION, SCHEMA).close();
+        Database.open(file, versionOf(file), SCHEMA).close();
+    }
+
+    /** If the records are of an earlier version, has them rewritten: all of them, or none. */
+    synchronized void upgrade(Database.Changes rewrite) throws IOException {
+        if (database.number("PRAGMA user_version") == VERSION) return;
+        transaction(() -> {
+            rewrite.make();
+            database.update("PRAGMA user_version = " + VERSION);
+        });
     }
 
     /** A name for {@code id} that means nothing without the passphrase. */
@@ -299,9 +314,13 @@ final class Vault implements Closeable {
         return new Vault(database, master, key);
     }
 
+    private static int versionOf(Path file) throws IOException {
+        return Database.versionAmong(file, VERSION, OldDesk.VAULT_VERSION);
+    }
+
     private static @Nullable Database tryOpen(Path file) throws IOException {
         try {
-            return Database.open(file, VERSION, SCHEMA);
+            return Database.open(file, versionOf(file), SCHEMA);
         } catch (Database.Damaged _) {
             return null;
         }
@@ -342,7 +361,7 @@ final class Vault implements Closeable {
             try (Database again = tryOpen(file)) {
                 if (again != null) salvage.consult(again);
             }
-            Database.replace(file, VERSION, SCHEMA, fresh -> {
+            Database.replace(file, versionOf(file), SCHEMA, fresh -> {
                 fresh.update("INSERT INTO master VALUES (?, ?)", master.salt, master.wrapped);
                 salvage.writeTo(fresh);
             });
@@ -350,11 +369,11 @@ final class Vault implements Closeable {
             throw pastMending;
         } catch (IOException _) {
             // The disk may be full. What SQLite can read is shown, with a warning, and the next unlock tries again.
-            Database unmended = Database.open(file, VERSION, SCHEMA);
+            Database unmended = Database.open(file, versionOf(file), SCHEMA);
             unmended.refuseChanges();
             return unmended;
         }
-        return Database.open(file, VERSION, SCHEMA);
+        return Database.open(file, versionOf(file), SCHEMA);
     }
 
     /** Damage may have made any column NULL. */

@@ -172,7 +172,7 @@ public record Records(NewsroomId newsroom) implements Format {
     }
 
     private static Tag boxOf(Item.Header header) {
-        return new Tag(header.box().reveal());
+        return new Tag(header.listedBox().reveal());
     }
 
     private static Chunks chunksOf(Manifest manifest) {

@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +35,6 @@ final class BoxSearch {
     /** Three years. The texts that say what is stored name it. */
     static final int MAX_DAYS = 1096;
 
-    /** Each day has a box for tips and one for replies. */
-    private static final int DAYS_PER_LISTING = Selection.MAX_BOXES / 2;
-
     private BoxSearch() {}
 
     /**
@@ -47,9 +45,13 @@ final class BoxSearch {
             throws Problem {
         ThreadKeys thread = keys.thread();
         int first = firstDay(roster, today);
+        boolean early = roster.all(Founding.class).anyMatch(Founding::hasEarlyMail);
+        Function<Integer, Stream<MailboxTag>> boxes = day -> Stream.concat(
+                Stream.of(keys.box(day), thread.replyBox(day)),
+                early ? Stream.of(thread.earlyTipBox(day), thread.earlyReplyBox(day)) : Stream.empty());
         List<List<Integer>> listings = IntStream.iterate(today + 1, day -> day >= first, day -> day - 1)
                 .boxed()
-                .gather(Gatherers.windowFixed(DAYS_PER_LISTING))
+                .gather(Gatherers.windowFixed(Selection.MAX_BOXES / (early ? 4 : 2)))
                 .toList();
         var tasks = new ArrayList<Task>();
         var results = new ArrayList<CompletableFuture<Page>>();
@@ -59,13 +61,14 @@ final class BoxSearch {
                 results.add(result);
                 tasks.add(Platform.current().start(() -> {
                     try {
-                        result.complete(read(hosts, boxesOf(days, keys, thread), reader));
+                        result.complete(read(hosts, days.stream().flatMap(boxes), reader));
                     } catch (Problem | IOException | RuntimeException | Error e) {
                         result.completeExceptionally(e);
                     }
                 }));
             }
-            var pages = new ArrayList<>(List.of(read(hosts, boxesOf(listings.getFirst(), keys, thread), reader)));
+            var pages = new ArrayList<>(
+                    List.of(read(hosts, listings.getFirst().stream().flatMap(boxes), reader)));
             for (CompletableFuture<Page> result : results) pages.add(Futures.await(result));
             return pages;
         } catch (InterruptedIOException _) {
@@ -90,14 +93,8 @@ final class BoxSearch {
         return Math.clamp(began - 1L, today - MAX_DAYS, roster.oldestStoredDay(today));
     }
 
-    private static List<MailboxTag> boxesOf(List<Integer> days, SourceKeys keys, ThreadKeys thread) {
-        return days.stream()
-                .flatMap(day -> Stream.of(keys.box(day), thread.replyBox(day)))
-                .toList();
-    }
-
-    private static Page read(HostGroup hosts, List<MailboxTag> boxes, MailFetch.Reader reader)
+    private static Page read(HostGroup hosts, Stream<MailboxTag> boxes, MailFetch.Reader reader)
             throws Problem, IOException {
-        return MailFetch.run(hosts, Records.inBoxes(boxes), new byte[0], Cursor.START, reader);
+        return MailFetch.run(hosts, Records.inBoxes(boxes.toList()), new byte[0], Cursor.START, reader);
     }
 }

@@ -186,7 +186,7 @@ public record SourceThread(
             try {
                 if (header.kind() == Item.Kind.NOTE) {
                     if (!today.hasExpired(header.expires())) notes.add(ResumeNote.open(item, keys));
-                } else if (header.box().equals(keys.box(header.day()))) {
+                } else if (keys.isInOwnBox(header)) {
                     readTip(item, SealedLetter.memo(item, keys));
                 } else {
                     readReply(item.id(), SealedLetter.open(item, keys.replyKey()));

@@ -35,13 +35,22 @@ import org.hollowmere.store.wire.Encoding;
  * touched. The old files are erased last, so an import that is cut short is simply done again.
  */
 public final class OldHostFolder {
-    private static final int VERSION = 5;
+    /** Of 15ca741, and of 557cbaf4. */
+    private static final int EARLY = 1;
+
+    private static final int LATE = 4;
+    private static final int LAST = 5;
 
     // The columns of the table `items`. The tables of bodies and of the directory have a key and a value.
     private static final int ID = 0;
     private static final int PROOF = 10;
     private static final int TOMBSTONE = 14;
     private static final int VALUE = 1;
+
+    // In the early version a body's row has the proof, and a tombstone has none.
+    private static final int EARLY_TOMBSTONE = 10;
+    private static final int EARLY_PROOF = 1;
+    private static final int EARLY_BODY = 2;
 
     /** Records in one commit. */
     private static final int BATCH = 64;
@@ -66,7 +75,7 @@ public final class OldHostFolder {
         try {
             Optional<OldRoster> stored = Database.peek(
                     database,
-                    VERSION,
+                    version(),
                     "SELECT bytes FROM directory WHERE only = 0",
                     row -> OldRoster.read(new WireReader(requireNonNullElse(row.getBytes(1), new byte[0]))));
             if (stored.filter(roster -> !roster.newsroom().equals(newsroom)).isPresent()) throw notOurs();
@@ -98,10 +107,14 @@ public final class OldHostFolder {
         isDone = true;
     }
 
+    private int version() throws IOException {
+        return Database.versionAmong(database, LAST, EARLY, LATE);
+    }
+
     /** Opening it undoes a commit that was cut short, and finishes a mending. */
     private void rollBack() throws IOException {
         try {
-            Database.open(database, VERSION, List.of()).close();
+            Database.open(database, version(), List.of()).close();
         } catch (Database.Damaged _) {
             // Its pages can be read all the same.
         }
@@ -133,31 +146,46 @@ public final class OldHostFolder {
         }
 
         void run() throws IOException {
-            RowScanner.scan(database, TOMBSTONE + 1, this::onRowOfItems);
+            if (version() == EARLY) {
+                RowScanner.scan(
+                        database,
+                        EARLY_TOMBSTONE + 1,
+                        row -> onRowOfItems(row, 0, OldItems.asEarly(row.bytes(EARLY_TOMBSTONE))));
+                RowScanner.scan(
+                        database,
+                        EARLY_BODY + 1,
+                        row -> onBody(row, row.number(EARLY_PROOF), OldItems.asEarly(row.bytes(EARLY_BODY))));
+            } else {
+                RowScanner.scan(
+                        database, TOMBSTONE + 1, row -> onRowOfItems(row, row.number(PROOF), row.bytes(TOMBSTONE)));
+            }
             RowScanner.scan(database, VALUE + 1, this::onBodyOrDirectory);
             if (hasOthers && !hasOurs) throw notOurs();
             flush();
         }
 
-        private void onRowOfItems(RowScanner.Row row) throws IOException {
+        private void onRowOfItems(RowScanner.Row row, long proof, byte[] ofTombstone) throws IOException {
             if (row.bytes(ID).length != Id.SIZE) return;
-            proofs.put(new ItemId(row.bytes(ID)), row.number(PROOF));
-            Tombstone tombstone = parse(row.bytes(TOMBSTONE), Tombstone::read).orElse(null);
+            proofs.put(new ItemId(row.bytes(ID)), proof);
+            Tombstone tombstone = parse(ofTombstone, Tombstone::read).orElse(null);
             if (tombstone != null && isNamedBy(row, tombstone.item(records.newsroom())))
-                add(new NewsroomRecord.Deletion(row.number(PROOF), tombstone));
+                add(new NewsroomRecord.Deletion(proof, tombstone));
+        }
+
+        /** False if the bytes are no item. The proof is 0 if the row has none. */
+        private boolean onBody(RowScanner.Row row, long proof, byte[] bytes) throws IOException {
+            Item item = parse(bytes, in -> Item.read(in, records.newsroom())).orElse(null);
+            if (item == null) return false;
+            // Only an id shows that an item is intact, if nothing signs for it.
+            if (item.isSigned() || proofs.containsKey(item.id()) || isNamedBy(row, item.id()))
+                add(new NewsroomRecord.Mail(proof != 0 ? proof : proofs.getOrDefault(item.id(), 0L), item));
+            return true;
         }
 
         private void onBodyOrDirectory(RowScanner.Row row) throws IOException {
             byte[] bytes = row.bytes(VALUE);
-            Item item = parse(bytes, in -> Item.read(in, records.newsroom())).orElse(null);
-            if (item != null) {
-                // Letters and notes are signed. Only an id shows that a manifest is intact.
-                if (item.header().kind() == Item.Kind.FILES
-                        && !proofs.containsKey(item.id())
-                        && !isNamedBy(row, item.id())) return;
-                add(new NewsroomRecord.Mail(proofs.getOrDefault(item.id(), 0L), item));
-            } else if (parse(bytes, in -> OldDirectory.read(in, records.newsroom()))
-                    .isPresent()) {
+            if (onBody(row, 0, bytes)) return;
+            if (parse(bytes, in -> OldDirectory.read(in, records.newsroom())).isPresent()) {
                 // One that its page does not list may be a part of what a stranger has stored.
                 if (row.isListed()) PrivateFiles.replace(directory, bytes);
                 hasOurs = true;

@@ -4,7 +4,6 @@ import java.util.Locale;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.newsroom.format.NewsroomFormat;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.SeatKey;
@@ -24,7 +23,7 @@ public final class OldHostKey {
     public static SeatKey parseAny(String text) throws Malformed {
         if (!isOld(text)) return SeatKey.parse(text);
         var in = new WireReader(Encoding.unarmour(PREFIX, text));
-        int version = Encoding.version(in, NewsroomFormat.VERSION, OF_ADDED_HOST);
+        int version = Encoding.version(in, 1, OF_ADDED_HOST);
         var seed = new Seed(in.bytes(Seed.SIZE));
         if (version != OF_ADDED_HOST) in.u8();
         return new SeatKey(NewsroomRecord.PURPOSE, seed, View.empty(GroupId.read(in)));

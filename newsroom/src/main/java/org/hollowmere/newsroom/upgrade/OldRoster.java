@@ -23,13 +23,15 @@ import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
 
 /**
- * A roster of versions 2 to 5: one signed list of hosts and journalists, of which the highest number won.
+ * A roster of versions 1 to 5: one signed list of hosts and journalists, of which the highest number won.
  *
  * @param mark the start of its signature, which tells it from another of the same number
+ * @param isEarly whether 15ca741 signed it, whose version 1 names no former retention
  * @param forks rosters of other copies of the folder, which a host or a desk kept beside it
  */
-public record OldRoster(NewsroomId newsroom, Terms terms, long mark, List<OldRoster> forks) {
-    private static final int FIRST_VERSION = 2;
+public record OldRoster(NewsroomId newsroom, Terms terms, long mark, boolean isEarly, List<OldRoster> forks) {
+    private static final int FIRST_VERSION = 1;
+    private static final int FIRST_WITH_FORKS = 3;
     private static final int LAST_VERSION = 5;
     private static final int MAX_FORKS = 4;
     private static final int MAX_CHANGES = 128;
@@ -45,13 +47,13 @@ public record OldRoster(NewsroomId newsroom, Terms terms, long mark, List<OldRos
             List<Address> hosts,
             List<Journalist> journalists,
             List<Change> changes) {
-        static Terms read(WireReader in) throws Malformed {
+        static Terms read(WireReader in, boolean isEarly) throws Malformed {
             return new Terms(
                     Encoding.number(in),
                     Encoding.number(in),
                     in.u8(),
-                    in.u8(),
-                    Encoding.number(in),
+                    isEarly ? 0 : in.u8(),
+                    isEarly ? 0 : Encoding.number(in),
                     NewsroomFormat.name(Encoding.text(in)),
                     Invitation.readHosts(in),
                     Encoding.list(in, Roster.MAX_JOURNALISTS, Journalist::read),
@@ -98,14 +100,19 @@ public record OldRoster(NewsroomId newsroom, Terms terms, long mark, List<OldRos
     public static OldRoster read(WireReader in) throws Malformed {
         int version = Encoding.version(in, FIRST_VERSION, LAST_VERSION);
         var newsroom = new NewsroomId(in.bytes(Id.SIZE));
-        OldRoster winner = readSigned(in, newsroom);
-        if (version == FIRST_VERSION) return winner;
+        OldRoster winner = readSigned(in, newsroom, version);
+        if (version < FIRST_WITH_FORKS) return winner;
         return new OldRoster(
-                newsroom, winner.terms, winner.mark, Encoding.list(in, MAX_FORKS, _ -> readSigned(in, newsroom)));
+                newsroom,
+                winner.terms,
+                winner.mark,
+                false,
+                Encoding.list(in, MAX_FORKS, _ -> readSigned(in, newsroom, version)));
     }
 
     /** Tells the founding that is made of this roster from any other. It is never 0. */
     public long origin() {
+        if (isEarly) return mark << 2 | 2;
         return withForks().stream().mapToLong(OldRoster::mark).sum() | 1;
     }
 
@@ -137,10 +144,16 @@ public record OldRoster(NewsroomId newsroom, Terms terms, long mark, List<OldRos
         return keys;
     }
 
-    private static OldRoster readSigned(WireReader in, NewsroomId newsroom) throws Malformed {
+    private static OldRoster readSigned(WireReader in, NewsroomId newsroom, int version) throws Malformed {
         byte[] terms = in.blob();
         byte[] signature = in.bytes(Crypto.SIGNATURE);
         Suite.verify(newsroom.reveal(), signature, "roster", newsroom.reveal(), terms);
-        return new OldRoster(newsroom, Encoding.whole(terms, Terms::read), Bytes.i64(signature, 0), List.of());
+        long mark = Bytes.i64(signature, 0);
+        try {
+            return new OldRoster(newsroom, Encoding.whole(terms, it -> Terms.read(it, false)), mark, false, List.of());
+        } catch (Malformed e) {
+            if (version != FIRST_VERSION) throw e;
+            return new OldRoster(newsroom, Encoding.whole(terms, it -> Terms.read(it, true)), mark, true, List.of());
+        }
     }
 }

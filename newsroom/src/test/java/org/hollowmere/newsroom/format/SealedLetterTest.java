@@ -79,8 +79,8 @@ class SealedLetterTest {
             assertDoesNotOpen(Item.inBox(Example.NEWSROOM, tip.header(), altered, boxKey));
         }
         Item.Header header = tip.header();
-        var longer =
-                new Item.Header(header.kind(), false, header.box(), header.day(), header.expires() + 1, header.lock());
+        var longer = new Item.Header(
+                header.format(), header.kind(), false, header.box(), header.day(), header.expires() + 1, header.lock());
         assertDoesNotOpen(Item.inBox(Example.NEWSROOM, longer, tip.payload(), boxKey));
         assertDoesNotOpen(Item.inBox(NewsroomId.of(Example.seed(99)), header, tip.payload(), boxKey));
     }

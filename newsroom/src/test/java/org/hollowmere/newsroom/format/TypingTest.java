@@ -49,8 +49,8 @@ class TypingTest {
     }
 
     @Test
-    void aHostKeyOfTheFirstVersionIsNotCalledTruncated() {
-        String old = Encoding.armour("hollowmere:host-secret:", new byte[] {1, 0});
+    void aHostKeyOfAnotherVersionIsNotCalledTruncated() {
+        String old = Encoding.armour("hollowmere:host-secret:", new byte[] {4, 0});
         assertThatThrownBy(() -> OldHostKey.parseAny(old)).hasMessageContaining("another version");
     }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.sqlite.RollbackJournal;
@@ -173,6 +174,21 @@ public final class Database implements Closeable {
         try (var database = new Database(file)) {
             database.checkVersion(version);
             return database.first(sql, reader);
+        }
+    }
+
+    /** The file's version if that is one of the earlier ones. Otherwise {@code usual}, so that opening it says what is wrong. */
+    public static int versionAmong(Path file, int usual, int... earlier) throws IOException {
+        MendedCopy.resume(file);
+        if (Files.notExists(file)) return usual;
+        try (var database = new Database(file)) {
+            long found = database.number("PRAGMA user_version");
+            return IntStream.of(earlier)
+                    .filter(version -> version == found)
+                    .findAny()
+                    .orElse(usual);
+        } catch (Damaged _) {
+            return usual;
         }
     }
 

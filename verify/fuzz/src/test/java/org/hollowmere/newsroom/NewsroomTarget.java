@@ -13,6 +13,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
 import org.hollowmere.newsroom.attachment.FileNames;
+import org.hollowmere.newsroom.format.ItemFormat;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -47,7 +48,9 @@ public final class NewsroomTarget implements Target {
             }
             case 2 -> {
                 byte[] letter = new WireWriter().bytes(THREAD).bytes(in.rest()).toBytes();
-                checkSame(letter, Encoding.bytesOf(Encoding.whole(letter, Letter::read)::write));
+                checkSame(
+                        letter,
+                        Encoding.bytesOf(Encoding.whole(letter, it -> Letter.read(it, ItemFormat.CURRENT))::write));
             }
             default -> {
                 var names = new ArrayList<String>();
