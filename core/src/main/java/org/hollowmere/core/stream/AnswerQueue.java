@@ -7,43 +7,43 @@ import org.hollowmere.core.crypto.Address;
 
 /** Streams that wait to send one short thing, such as an ACK. Peers take turns, however many streams each has. */
 final class AnswerQueue {
-    private final LinkedHashMap<Address, SequencedSet<StreamSender>> byPeer = new LinkedHashMap<>(2);
+    private final LinkedHashMap<Address, SequencedSet<Sender>> byPeer = new LinkedHashMap<>(2);
 
     boolean isEmpty() {
         return byPeer.isEmpty();
     }
 
     /** One that is already queued keeps its position. */
-    void add(StreamSender stream) {
+    void add(Sender stream) {
         streamsTo(stream.peer()).add(stream);
     }
 
     /** Ahead of its peer's other streams, but not of other peers. One that is already queued keeps its position. */
-    void addAheadOfSiblings(StreamSender stream) {
-        SequencedSet<StreamSender> streams = streamsTo(stream.peer());
+    void addAheadOfSiblings(Sender stream) {
+        SequencedSet<Sender> streams = streamsTo(stream.peer());
         if (!streams.contains(stream)) streams.addFirst(stream);
     }
 
     /** Gives a stream back the turn that it could not use. */
-    void addFirst(StreamSender stream) {
-        SequencedSet<StreamSender> streams = streamsTo(stream.peer());
+    void addFirst(Sender stream) {
+        SequencedSet<Sender> streams = streamsTo(stream.peer());
         streams.addFirst(stream);
         byPeer.putFirst(stream.peer(), streams);
     }
 
-    StreamSender removeFirst() {
-        SequencedSet<StreamSender> streams = byPeer.pollFirstEntry().getValue();
-        StreamSender next = streams.removeFirst();
+    Sender removeFirst() {
+        SequencedSet<Sender> streams = byPeer.pollFirstEntry().getValue();
+        Sender next = streams.removeFirst();
         if (!streams.isEmpty()) byPeer.put(next.peer(), streams);
         return next;
     }
 
-    void remove(StreamSender stream) {
-        SequencedSet<StreamSender> streams = byPeer.get(stream.peer());
+    void remove(Sender stream) {
+        SequencedSet<Sender> streams = byPeer.get(stream.peer());
         if (streams != null && streams.remove(stream) && streams.isEmpty()) byPeer.remove(stream.peer());
     }
 
-    private SequencedSet<StreamSender> streamsTo(Address peer) {
+    private SequencedSet<Sender> streamsTo(Address peer) {
         return byPeer.computeIfAbsent(peer, _ -> new LinkedHashSet<>(2));
     }
 }

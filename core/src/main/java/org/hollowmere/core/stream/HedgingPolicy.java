@@ -17,6 +17,9 @@ record HedgingPolicy(
         SessionInitPacer initPacer) {
     private static final int MAX_FRAGMENTS = 5;
 
+/** A stream with fewer in flight is no transfer. */
+static final int FEW_DATAGRAMS = 4;
+
     /** What goes on the second route. */
     enum Copy {
         NOTHING,
@@ -28,7 +31,7 @@ record HedgingPolicy(
     Copy copyOf(List<Slice> slices, @Nullable PeerFlow flow) {
         if (flow != null && flow.isOverflowing() && isLoneShortMessage(slices)) return Copy.EVERYTHING;
         boolean wouldAddToQueue =
-                env.load().isCongested() || initPacer.isPeerBusy() || (flow != null && flow.rate.isLimiting());
+                env.load().isCongested() || initPacer.isPeerBusy() || (flow != null && (flow.isBusy() || flow.retries.isHalfSpent()));
         if (wouldAddToQueue) return Copy.NOTHING;
         if (isShortFirstContact(slices) && env.load().hasFailedRecently()) return Copy.EVERYTHING;
         return pendingAcks.isWantedTwice() ? Copy.ACK : Copy.NOTHING;
@@ -36,7 +39,7 @@ record HedgingPolicy(
 
     /** Beside a transfer such a message may be dropped with the transfer's excess, and its copy adds little. */
     private boolean isLoneShortMessage(List<Slice> slices) {
-        return lossDetector.awaited() < RouteWindow.MIN
+        return lossDetector.awaited() < FEW_DATAGRAMS
                 && lossDetector.timeouts() == 0
                 && !slices.isEmpty()
                 && slices.getLast().fragmentsInMessage() == 1;

@@ -54,7 +54,7 @@ final class LookupPacer {
         PeerFlow flow = scheduler.flowTo(peer);
         if (flow.wasFoundAfter(answeredAt, newerThan)) return true;
         long overdueAt = answeredAt + OVER_BUDGET_GAP_MILLIS;
-        if (env.now() >= overdueAt || env.load().retries().takeRetry()) return true;
+        if (env.now() >= overdueAt || flow.retries.takeRetry()) return true;
         if (flow.takeLookupTurn()) return true;
         notBefore = Math.min(overdueAt, flow.lookupTurnAt());
         return false;

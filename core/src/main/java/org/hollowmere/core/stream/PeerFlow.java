@@ -1,87 +1,122 @@
 package org.hollowmere.core.stream;
 
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
-import org.hollowmere.core.flow.FairQueue;
-import org.hollowmere.core.flow.RateController;
 import org.hollowmere.core.time.RestartTimers;
-import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.flow.CongestionWindow;
+import org.hollowmere.core.flow.RetryBudget;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Lease;
-import org.jspecify.annotations.Nullable;
 
-/** What a destination's streams to one address share: one flow in the fair queue, and one rate, as in RFC 3124. */
+/** What a destination's streams to one address share, as in RFC 3124: their turns, their windows and their retries. */
 final class PeerFlow {
-    /** In bytes a second. About one datagram. */
-    private static final double MIN_RATE = 1_000;
+    /** As much as a gateway can hold. */
+    private static final int FIRST_WINDOW = 128 * CellFormat.MAX_DATAGRAM;
 
-    /** In bytes a second. Enough for interactive use. */
-    private static final double FIRST_RATE = 8_000;
+    /** A gateway reserves nothing for one sender, and a crowd's least rates add up. */
+    private static final double LEAST_BYTES_PER_SECOND = 100;
 
-    /** About the time that a busy destination needs to build and publish more tunnels. */
-    private static final long DOUBLING_MILLIS = 3_000;
+    /** The lease of a window that has been idle for so long is probably no longer used. */
+    private static final long IN_USE_MILLIS = 10_000;
 
     private static final long OVERFLOW_MEMORY_MILLIS = 10_000;
 
-    final FairQueue.Flow<PeerFlow> flow = new FairQueue.Flow<>(this);
+    private static final class Gateway {
+        final CongestionWindow window;
+        long usedAt;
 
-    /** Reduced when the peer's gateways send BUSY to an established stream. */
-    final RateController rate;
+        Gateway(CongestionWindow window) {
+            this.window = window;
+        }
+    }
 
-    final AdmissionWindow window;
+    /** So that a few streams try for all, while the peer is silent. */
+    final RetryBudget retries;
 
-    /** Fires when the rate allows the next datagram. */
-    final Timer paced;
+    private final Timers timers;
+    private final StreamRtt roundTrips;
+    private final Consumer<ReadyQueue> onSendable;
+    private final Map<Lane, ReadyQueue> queues = new EnumMap<>(Lane.class);
 
-    final ReadyQueue ready;
+    /** By lease, the last used last. */
+    private final LinkedHashMap<Long, Gateway> gateways = new LinkedHashMap<>(2);
 
-    /** When it last had a turn at a rate that the transfers to all peers share. */
-    long lastTransferAt = Long.MIN_VALUE;
-
-    /** Where the last fragments went. */
-    @Nullable
-    Lease lastLease;
-
-    private final StreamEnvironment env;
     private long overflowedAt = Long.MIN_VALUE;
     private long lookupTurnAt = Long.MIN_VALUE;
     private long foundAt = Long.MIN_VALUE;
     private long foundVersion;
-    private long nextReportAt = Long.MIN_VALUE;
 
-    PeerFlow(StreamEnvironment env, StreamRtt roundTrips, Consumer<PeerFlow> onSendable) {
-        this.env = env;
-        this.ready = new ReadyQueue(env.timers(), roundTrips);
-        this.rate = new RateController(env.timers(), MIN_RATE, FIRST_RATE, DOUBLING_MILLIS);
-        this.window = new AdmissionWindow(env.timers());
-        this.paced = env.timers().timer(() -> onSendable.accept(this));
+    PeerFlow(Timers timers, StreamRtt roundTrips, Consumer<ReadyQueue> onSendable) {
+        this.timers = timers;
+        this.roundTrips = roundTrips;
+        this.onSendable = onSendable;
+        this.retries = new RetryBudget(timers);
     }
 
-    /** Reacts at most once a round trip, since NACKs within one concern the same burst. A transfer's window handles its own. */
-    void onBusy(long waitMillis, long tunnelRoundTrip) {
-        if (env.now() < nextReportAt || isOverflowing()) return;
-        nextReportAt = env.now() + tunnelRoundTrip + Math.min(waitMillis, tunnelRoundTrip);
-        rate.onCongestion(waitMillis);
+    ReadyQueue queue(Lane lane) {
+        return queues.computeIfAbsent(lane, _ -> new ReadyQueue(timers, roundTrips, lane));
+    }
+
+    Iterable<ReadyQueue> queues() {
+        return queues.values();
+    }
+
+    boolean hasRoomAt(Lease lease) {
+        Gateway gateway = gateways.get(lease.id());
+        return gateway == null || gateway.window.hasRoom();
+    }
+
+    /** The window for what is being sent to this lease. */
+    CongestionWindow windowAt(Lease lease) {
+        Gateway gateway = gateways.get(lease.id());
+        if (gateway == null) {
+            gateway = new Gateway(new CongestionWindow(
+                    timers, FIRST_WINDOW, LEAST_BYTES_PER_SECOND, () -> IN_USE_MILLIS, this::onRoom));
+        }
+        gateway.usedAt = timers.now();
+        gateways.putLast(lease.id(), gateway);
+        if (gateways.size() > LeaseSet.MAX_LEASES) gateways.pollFirstEntry();
+        return gateway.window;
+    }
+
+    /** What its gateways take from us. It is unlimited until all that are in use have reported queues. */
+    double bytesPerSecond() {
+        double sum = 0;
+        for (Gateway gateway : gateways.values()) {
+            if (timers.now() - gateway.usedAt > IN_USE_MILLIS) continue;
+            sum += gateway.window.isReduced() ? gateway.window.bytesPerSecond() : Double.POSITIVE_INFINITY;
+        }
+        return sum == 0 ? Double.POSITIVE_INFINITY : sum;
+    }
+
+    boolean isBusy() {
+        return Double.isFinite(bytesPerSecond());
     }
 
     /** A gateway was busy for a stream with much in flight. */
     void onOverflow() {
-        overflowedAt = env.now();
+        overflowedAt = timers.now();
     }
 
     /** Whether a transfer to this peer is filling its gateways. Its window overflows them every few round trips. */
     boolean isOverflowing() {
-        return env.now() < overflowedAt + OVERFLOW_MEMORY_MILLIS;
+        return timers.now() < overflowedAt + OVERFLOW_MEMORY_MILLIS;
     }
 
     /** Allows an occasional lookup of this peer even when the retry budget is empty. */
     boolean takeLookupTurn() {
-        if (env.now() < lookupTurnAt) return false;
-        lookupTurnAt = env.now() + RestartTimers.MAX_LOOKUP_PAUSE;
+        if (timers.now() < lookupTurnAt) return false;
+        lookupTurnAt = timers.now() + RestartTimers.MAX_LOOKUP_PAUSE;
         return true;
     }
 
     void onFound(long version) {
         foundVersion = version;
-        foundAt = env.now();
+        foundAt = timers.now();
     }
 
     /** Whether a lookup has found a version above {@code newerThan} after that time, so that the cache has it. */
@@ -91,5 +126,9 @@ final class PeerFlow {
 
     long lookupTurnAt() {
         return lookupTurnAt;
+    }
+
+    private void onRoom() {
+        queues.values().forEach(onSendable);
     }
 }

@@ -11,7 +11,6 @@ final class Route {
     private static final int MAX_STRIKES = 4;
 
     final Tunnel.Outbound tunnel;
-    final RouteWindow window = new RouteWindow();
     Lease lease;
     long nackTarget;
     int inFlight;
@@ -52,9 +51,6 @@ final class Route {
         return tunnel.equals(other);
     }
 
-    boolean isFull() {
-        return !window.allows(inFlight);
-    }
 
     /** Whether its gateway or a hop of its tunnel has recently reported a queue. */
     boolean isCongested(long now) {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,7 +24,6 @@ final class RouteSelector {
 
     // Costs. A route also costs the indexes of its tunnel and its lease, which are listed fastest first.
     private static final int SHARES_WITH_HEDGE = 400;
-    private static final int LEASE_JUST_USED = 400;
     private static final int NARROWS_OFFER = 200;
     private static final int SHARES_WITH_BUSY_ROUTE = 100;
     private static final int QUEUE_MILLIS_PER_COST = 4;
@@ -58,6 +58,7 @@ final class RouteSelector {
     private final SendBuffer sendBuffer;
     private final List<Route> used = new ArrayList<>(2);
     private final PathConflicts conflicts;
+private final Predicate<Lease> hasRoomAtPeer;
     private List<Lease> leases = List.of();
     /** The rest of a large lease set, kept until a route works: the floodfills may not be there to be asked again. */
     private List<Lease> spares = List.of();
@@ -66,7 +67,8 @@ final class RouteSelector {
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
 
-    RouteSelector(StreamEnvironment env, ReplyLeases replyLeases, SendBuffer sendBuffer, PathConflicts conflicts) {
+    RouteSelector(StreamEnvironment env, ReplyLeases replyLeases, SendBuffer sendBuffer, PathConflicts conflicts, Predicate<Lease> hasRoomAtPeer) {
+this.hasRoomAtPeer = hasRoomAtPeer;
         this.conflicts = conflicts;
         this.sendBuffer = sendBuffer;
         this.env = env;
@@ -168,15 +170,9 @@ final class RouteSelector {
     Route choose(Need need, @Nullable Route hedge) {
         conflicts.forgetBefore(sendBuffer.oldestAcceptedAt());
         if (hedge == null && preferred != null && isReady(preferred, need)) return preferred;
-        return best(need, hedge, null);
+        return best(need, hedge);
     }
 
-    /** Like {@link #choose} for fragments, but prefers another lease than the one that the peer was last sent to. */
-    @Nullable
-    Route chooseAfter(Lease justUsed) {
-        conflicts.forgetBefore(sendBuffer.oldestAcceptedAt());
-        return best(Need.WINDOW_AND_ROOM, null, justUsed);
-    }
 
     /** Until those messages are delivered, their other copies and retries must not conflict with this route. */
     void onFragmentsSent(Route route) {
@@ -184,7 +180,7 @@ final class RouteSelector {
         conflicts.add(route.tunnel, route.gateway(), env.now());
     }
 
-    private @Nullable Route best(Need need, @Nullable Route hedge, @Nullable Lease justUsed) {
+    private @Nullable Route best(Need need, @Nullable Route hedge) {
         List<Tunnel.Outbound> tunnels = env.tunnels().outbound();
         Tunnel.Outbound bestTunnel = null;
         Lease bestLease = null;
@@ -217,15 +213,15 @@ final class RouteSelector {
                     bestTunnel = null;
                     obstacle = Obstacle.WINDOW;
                 }
-                if (need == Need.WINDOW_AND_ROOM && isBehindFullWindow(tunnel, lease)) continue;
-                if (need != Need.NOTHING && !tunnel.hasRoom()) {
+                if (need == Need.WINDOW_AND_ROOM && !hasRoomAtPeer.test(lease)) continue;
+                if (!hasRoom(tunnel, need)) {
                     obstacle = Obstacle.ROOM;
                     continue;
                 }
                 int cost = l
                         + t
                         + (clashes > 0 ? NARROWS_OFFER : 0)
-                        + (justUsed != null && Route.isSame(lease, justUsed) ? LEASE_JUST_USED : 0)
+                        
                         + sharing(tunnel, lease, hedge)
                         + congestion(tunnel, lease);
                 if (cost < bestCost) {
@@ -299,8 +295,8 @@ final class RouteSelector {
     private boolean isReady(Route route, Need need) {
         return isHealthy(route)
                 && !isBackedOff(route.lease)
-                && (need != Need.WINDOW_AND_ROOM || !route.isFull())
-                && route.tunnel.hasRoom()
+                && (need != Need.WINDOW_AND_ROOM || hasRoomAtPeer.test(route.lease))
+                && hasRoom(route.tunnel, need)
                 && !replyLeases.hasInnerHop(route.gateway())
                 && !replyLeases.isAllGone()
                 && isAllowed(route.tunnel, route.gateway(), need);
@@ -313,6 +309,10 @@ final class RouteSelector {
         if (env.tunnels().couldUnmask(gateway)) return false;
         return need == Need.WINDOW_AND_ROOM ? conflicts.permits(tunnel, gateway) : !tunnel.hasInnerHop(gateway);
     }
+
+private static boolean hasRoom(Tunnel.Outbound tunnel, Need need) {
+return need == Need.NOTHING || (tunnel.hasRoom() && (need == Need.ROOM || tunnel.window().hasRoom()));
+}
 
     private boolean isClearOfUsedGateways(Tunnel tunnel) {
         return used.stream().noneMatch(route -> isRecent(route) && tunnel.hasInnerHop(route.gateway()));
@@ -344,15 +344,6 @@ final class RouteSelector {
         return penalty;
     }
 
-    /** A route that shares a tunnel or a lease with a full route would only lengthen the same queue. */
-    private boolean isBehindFullWindow(Tunnel.Outbound tunnel, Lease lease) {
-        Route own = find(tunnel, lease);
-        if (own != null && own.inFlight > 0) return own.isFull();
-        for (Route route : used) {
-            if (route.isFull() && (route.uses(tunnel) || Route.isSame(route.lease, lease))) return true;
-        }
-        return false;
-    }
 
     private int sharing(Tunnel.Outbound tunnel, Lease lease, @Nullable Route hedge) {
         int cost = 0;

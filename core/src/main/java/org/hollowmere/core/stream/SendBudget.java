@@ -1,8 +1,6 @@
 package org.hollowmere.core.stream;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedSet;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
@@ -28,7 +26,6 @@ final class SendBudget {
 
     private final LinkedHashSet<StreamConnection> othersWaiting = new LinkedHashSet<>(2);
     private final Timer roomCheck;
-    private final Map<Address, Integer> atPeers = new HashMap<>(2);
 
     SendBudget(Timers timers, FairPool<StreamConnection> pool) {
         this.memory = new MemoryBudget<>(pool);
@@ -43,15 +40,7 @@ final class SendBudget {
         return memory.heldBy(peer) < LIGHT_PEER_BYTES;
     }
 
-    /** What is held for a peer, without the messages that wait only for its application. */
-    long inTransitTo(Address peer) {
-        return memory.heldBy(peer) - atPeers.getOrDefault(peer, 0);
-    }
 
-    /** A stream's {@link SendBuffer#bytesAtPeer} has changed by that much. */
-    void addAtPeer(Address peer, int bytes) {
-        if (bytes != 0) atPeers.merge(peer, bytes, (held, more) -> held + more == 0 ? null : held + more);
-    }
 
     void await(StreamConnection stream) {
         (stream.sendLimit() == MemoryBudget.HIGHEST_LIMIT ? lightWaiting : othersWaiting).add(stream);

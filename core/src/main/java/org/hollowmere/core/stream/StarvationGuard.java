@@ -37,19 +37,13 @@ final class StarvationGuard {
         this.byPeer = new ExpiringMap<>(timers, MAX_GAP_BETWEEN_REQUESTS_MILLIS, MAX_PEERS);
     }
 
-    /** Returns whether this continues a run of requests. */
-    boolean onRequested(Address peer) {
+void onRequested(Address peer) {
         Requests requests = byPeer.get(peer);
         if (requests == null) requests = new Requests(0, timers.now() + RestartTimers.MAX_ADMISSION_WAIT);
         requests.count = Math.min(requests.count + 1, MIN_REQUESTS);
         byPeer.put(peer, requests);
-        return requests.count > 1;
     }
 
-    boolean isPersistent(Address peer) {
-        Requests requests = byPeer.get(peer);
-        return requests != null && requests.count == MIN_REQUESTS;
-    }
 
     /** The stream that the restart ended had been admitted, so its replacement adds no load. */
     void onPeerRestarted(Address peer) {

@@ -10,7 +10,6 @@ record StreamContext(
         StreamListener listener,
         SendScheduler scheduler,
         StreamTable streamTable,
-        StreamBacklog backlog,
+        Admission admission,
         SendBudget sendBudget,
-        TransferAdmission transfers,
         ReceiveBudget receiveBudget) {}

@@ -1,9 +1,9 @@
 package org.hollowmere.core.stream;
 
+import org.hollowmere.core.flow.CongestionWindow;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.flow.RateController;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.stream.Cloves.Ask;
@@ -11,12 +11,10 @@ import org.hollowmere.core.stream.Cloves.End;
 import org.hollowmere.core.stream.HedgingPolicy.Copy;
 import org.hollowmere.core.stream.RouteSelector.Need;
 import org.hollowmere.core.stream.SendBuffer.Slice;
-import org.hollowmere.core.stream.SendScheduler.Progress;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.PathConflicts;
-import org.hollowmere.core.tunnel.client.TraceTag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +32,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>where: {@link RouteSelector} picks the route, and {@link HedgingPolicy} says whether a second one is used.
  * </ul>
  */
-final class StreamSender {
+final class StreamSender implements Sender {
     private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
     private static final long MIN_BACKOFF_MILLIS = 250;
 
-    /** Longer than the pause between two retries, each of which may bring a report. */
-    private static final long GATEWAY_QUEUE_MEMORY_MILLIS = 10_000;
 
     /** The 45 s of promise 4, and time to make up for a miss. */
     private static final long JUST_STARTED_MILLIS = 60_000;
@@ -58,8 +54,6 @@ final class StreamSender {
 
         Address peer();
 
-        /** A gateway of the peer has dropped one of its datagrams. */
-        void onGatewayBusy();
     }
 
     private final StreamEnvironment env;
@@ -78,7 +72,15 @@ final class StreamSender {
     private final HedgingPolicy hedging;
     private final LeaseRefresh refresh = new LeaseRefresh();
 
-    private @Nullable PeerFlow flow;
+
+/** Kept only while it has messages, since an idle stream should be small. */
+private @Nullable PeerFlow flow;
+
+/** Where it waits for its turn, or last did. */
+private @Nullable ReadyQueue queue;
+
+/** Whether its last turn found no route for a reason that is the peer's. */
+private boolean heldByPeer;
 
     /** The counter of the datagram that brought the peer's newest reply leases. */
     private int replyLeasesCounter = -1;
@@ -87,7 +89,6 @@ final class StreamSender {
     private boolean peerJustStarted;
     private boolean fragmentsStranded;
     private boolean owesEnd;
-    private long gatewayQueueAt = Long.MIN_VALUE;
 
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
@@ -108,8 +109,8 @@ final class StreamSender {
         this.sendBuffer = sendBuffer;
         this.pendingAcks = new PendingAcks(session.received(), receiveBuffer);
         this.replyLeases = new ReplyLeases(env);
-        this.routes = new RouteSelector(env, replyLeases, sendBuffer, conflicts);
-        this.lossDetector = new LossDetector(env, scheduler.roundTrips(), sendBuffer, routes);
+        this.routes = new RouteSelector(env, replyLeases, sendBuffer, conflicts, lease -> flow().hasRoomAt(lease));
+        this.lossDetector = new LossDetector(env, scheduler.roundTrips(), sendBuffer, routes, this::flow);
         this.probeTimer = new ProbeTimer(env);
         this.initPacer = new SessionInitPacer(env);
         this.hedging = new HedgingPolicy(env, session, lossDetector, pendingAcks, initPacer);
@@ -120,7 +121,7 @@ final class StreamSender {
         return session;
     }
 
-    Address peer() {
+@Override public Address peer() {
         return owner.peer();
     }
 
@@ -129,27 +130,29 @@ final class StreamSender {
         return ROUTE_WEIGHT * routes.count() + RECORD_WEIGHT * lossDetector.spareEntries();
     }
 
-    /** Whether it could send fragments now, if our own tunnels had room, and the peer has missed none. */
-    boolean waitsForOurTunnels() {
-        return flow != null && flow.ready.contains(this) && !flow.rate.isLimiting() && lossDetector.timeouts() == 0;
-    }
+/** Whether it could send fragments now, if our own tunnels had room. */
+boolean competesForTunnels() { return hasData() && !heldByPeer; }
+
+/** The same, and the peer has missed none. */
+boolean waitsForOurTunnels() { return competesForTunnels() && lossDetector.timeouts() == 0; }
+
+@Override public long deadline() { return sendBuffer.nextDeadline(); }
 
     /** Fetched on first use, since a stream that only sends ACKs needs none. */
-    PeerFlow flow() {
+    private PeerFlow flow() {
         if (flow == null) flow = scheduler.flowTo(owner.peer());
         return flow;
     }
 
-    /** Whether anything has been sent or received on this session. */
-    boolean mayBeKnownToPeer() {
+@Override public boolean mayBeKnownToPeer() {
         return session.counter() > 0 || session.isEstablished();
     }
 
-    boolean hasData() {
+@Override public boolean hasData() {
         return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
     }
 
-    long oldestAcceptedAt() {
+@Override public long oldestAcceptedAt() {
         return sendBuffer.oldestAcceptedAt();
     }
 
@@ -162,15 +165,8 @@ final class StreamSender {
         return Math.min(probeTimer.peerGoneAt(), initPacer.refusedAt());
     }
 
-    /**
-     * Whether its messages wait for a busy peer: to be admitted, at its gateways, or for its rate. The stream then accepts
-     * no more: its turns may be seconds apart, so that a burst would time out.
-     */
-    boolean isHeldByPeer() {
-        if (!session.isEstablished() && initPacer.isPeerBusy() && !sendBuffer.isEmpty()) return true;
-        if (env.now() < gatewayQueueAt + GATEWAY_QUEUE_MEMORY_MILLIS && sendBuffer.isLate()) return true;
-        return flow != null && flow.paced.isSet() && sendBuffer.hasFragment();
-    }
+/** Whether its first message waits for a busy peer to admit it. Any more would probably fail with it. */
+boolean awaitsAdmission() { return !session.isEstablished() && initPacer.isPeerBusy() && !sendBuffer.isEmpty(); }
 
     boolean isBarred() {
         return initPacer.isBarred();
@@ -265,7 +261,7 @@ final class StreamSender {
         pendingAcks.oweBy(env.now());
     }
 
-    void onNack(long target, Nack nack, long waitMillis) {
+@Override public void onNack(long target, Nack nack, long waitMillis) {
         if (end != null) return;
         for (Route route : routes.to(target, env.now() - SendScheduler.NACK_MILLIS)) {
             switch (nack) {
@@ -285,19 +281,15 @@ final class StreamSender {
      */
     private void onQueueAtGateway(Route route, boolean busy, long waitMillis) {
         route.onQueueAtGateway(waitMillis, env.now());
-        gatewayQueueAt = env.now();
-        if (busy) route.busyAt = env.now();
-        if (route.inFlight == 0) return;
-        lossDetector.onCongestion(route);
-        if (!busy) return;
-        owner.onGatewayBusy();
-        if (session.isEstablished()) {
-            // A window cannot help when many streams, each with little in flight, share the gateway. Limit the rate.
-            if (lossDetector.awaited() <= 2 * RouteWindow.MIN)
-                flow().onBusy(waitMillis, route.tunnel.roundTripMillis());
-            else flow().onOverflow();
-            return;
-        }
+if (busy) route.busyAt = env.now();
+if (route.inFlight == 0) return;
+CongestionWindow window = flow().windowAt(route.lease);
+if (!busy) { window.onQueue(waitMillis, route.tunnel.roundTripMillis()); return; }
+window.onDropped();
+if (session.isEstablished()) {
+if (lossDetector.awaited() > 2 * HedgingPolicy.FEW_DATAGRAMS) flow().onOverflow();
+return;
+}
         if (!env.load().isCongested()) refresh.request();
         routes.onTurnedAway(route);
         writer.repeatHandshakeIf(lossDetector.giveUpOn(route::equals));
@@ -347,8 +339,9 @@ final class StreamSender {
                 !lossDetector.isAwaiting() && (!sendBuffer.hasFragment() || (fragmentsStranded && mayBeKnownToPeer()));
         probeTimer.onTimeout(quiet, !sendBuffer.isEmpty(), lossDetector.timeoutMillis());
         if (isAnswerDue()) scheduler.requestAnswer(this);
-        if (hasData()) scheduler.request(this, flow());
-        if (env.load().isOverloaded() && isUrgent()) scheduler.requestUrgently(this);
+if (hasData()) enqueue();
+else if (sendBuffer.isEmpty()) leaveQueue();
+if (env.load().isCongested() && peerJustStarted && !mayBeKnownToPeer() && hasData()) scheduler.requestUrgently(this);
     }
 
     long nextTimeout() {
@@ -357,8 +350,7 @@ final class StreamSender {
         return Math.min(nextTimeout, lossDetector.checkAt());
     }
 
-    /** Sends a due ACK, probe or END, piggybacked on fragments if any may be sent. */
-    Progress sendAnswer() {
+@Override public Progress sendAnswer() {
         if (end != null) {
             if (routes.choose(Need.ROOM, null) == null && routes.obstacle() == RouteSelector.Obstacle.ROOM) {
                 return Progress.NO_ROOM;
@@ -368,7 +360,7 @@ final class StreamSender {
             return Progress.SENT;
         }
         if (!isAnswerDue()) return Progress.IDLE;
-        boolean rides = hasData() && flow().rate.delayMillis() == 0 && sendFragments() == Progress.SENT;
+        boolean rides = sendFragments() == Progress.SENT;
         if (rides && !isAnswerDue()) return Progress.SENT;
         Route route = routes.choose(Need.ROOM, null);
         if (route == null) return onNoRoute();
@@ -377,37 +369,29 @@ final class StreamSender {
         return Progress.SENT;
     }
 
-    /** Sends its first datagram, unless that has gone in its ordinary turn. */
-    Progress sendUrgent() {
-        return isUrgent() ? sendFragments() : Progress.IDLE;
-    }
 
-    /** Sends one datagram of fragments, with any hedged copy, session init and reply leases. */
-    Progress sendFragments() {
-        if (!hasData()) return Progress.IDLE;
-        RateController pace = sendBuffer.pace();
-        if (pace != null && pace.delayMillis() > 0) return Progress.NO_ROOM;
-        Route route = routeForFragments();
-        if (route == null) return onNoRoute();
-        writer.repeatHandshakeIf(routes.prepare(route));
-        Ack ack = pendingAcks.current(env.now());
-        int room = GarlicSession.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
-        int bytes = send(route, ack, sendBuffer.take(room), Need.ROOM);
-        if (pace != null) {
-            pace.onSent(bytes);
-            flow().lastTransferAt = env.now();
-        }
-        if (hasData()) scheduler.request(this, flow());
-        else if (flow().rate.isLimiting()) owner.wake(); // It may have room again.
-        owner.rearm();
-        return Progress.SENT;
-    }
+@Override public Progress sendFragments() {
+if (!hasData()) return Progress.IDLE;
+Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
+heldByPeer = route == null && routes.obstacle() != RouteSelector.Obstacle.ROOM;
+fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
+if (fragmentsStranded) routes.requestTunnelIfRuledOut();
+if (route == null) return onNoRoute();
+writer.repeatHandshakeIf(routes.prepare(route));
+Ack ack = pendingAcks.current(env.now());
+int room = GarlicSession.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
+send(route, ack, sendBuffer.take(room), Need.ROOM);
+if (hasData()) enqueue();
+owner.rearm();
+return Progress.SENT;
+}
 
     /** From now on, it sends nothing but END. */
     void stop(End last) {
         end = last;
         lossDetector.clear();
-        scheduler.remove(this, flow);
+        scheduler.remove(this);
+leaveQueue();
     }
 
     /** Queues the END like an ACK, since the peer decides how often it is asked for. */
@@ -419,7 +403,8 @@ final class StreamSender {
 
     /** Called before the session is erased. The scheduler may refer to this for a while yet, so it is made small. */
     void forget() {
-        scheduler.remove(this, flow);
+        scheduler.remove(this);
+leaveQueue();
         lossDetector.clear();
         routes.clear();
     }
@@ -443,20 +428,19 @@ final class StreamSender {
         if (route != null) send(route, pendingAcks.current(env.now()), List.of(), Need.NOTHING);
     }
 
-    private @Nullable Route routeForFragments() {
-        // Streams that choose alone would often hit one busy gateway together, while another stands idle.
-        Lease last = flow().rate.isLimiting() && !sendBuffer.isTransfer() ? flow().lastLease : null;
-        Route route = last == null ? routes.choose(Need.WINDOW_AND_ROOM, null) : routes.chooseAfter(last);
-        if (route != null) flow().lastLease = route.lease;
-        fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
-        if (fragmentsStranded) routes.requestTunnelIfRuledOut();
-        return route;
-    }
+private void enqueue() {
+ReadyQueue next = flow().queue(sendBuffer.lane());
+if (queue != null && !queue.equals(next)) scheduler.withdraw(this, queue);
+queue = next;
+scheduler.request(this, next);
+}
 
-    /** Whether it has yet to send anything to a peer that has just started. */
-    private boolean isUrgent() {
-        return peerJustStarted && !mayBeKnownToPeer() && hasData();
-    }
+private void leaveQueue() {
+if (queue != null) scheduler.withdraw(this, queue);
+queue = null;
+flow = null;
+}
+
 
     private boolean isAnswerDue() {
         return env.now() >= pendingAcks.dueAt()
@@ -469,7 +453,7 @@ final class StreamSender {
             case ROOM -> {
                 return Progress.NO_ROOM;
             }
-            case WINDOW -> {}
+            case WINDOW -> { owner.rearm(); return Progress.NO_ROOM_AT_PEER; }
             case BACKOFF -> {
                 long lookupAt = refresh.dueWhileStuckAt(sendBuffer.oldestAcceptedAt());
                 retryAt = env.sooner(routes.backoffEndsAt(), lookupAt);
@@ -493,8 +477,7 @@ final class StreamSender {
         if (refresh.isUnanswered() && routes.takeSpare()) owner.wake();
     }
 
-    /** Returns the bytes sent on the first route. */
-    private int send(Route route, @Nullable Ack ack, List<Slice> slices, Need hedgeNeeds) {
+private void send(Route route, @Nullable Ack ack, List<Slice> slices, Need hedgeNeeds) {
         writer.repeatHandshakeIf(routes.prepare(route));
         boolean asks = end == null && (probeTimer.isDue() || !slices.isEmpty());
         Copy copy = hedging.copyOf(slices, flow);
@@ -504,14 +487,13 @@ final class StreamSender {
         if (asks && lossDetector.timeouts() > 0) ask = Ask.AGAIN;
         else if (duplicated) ask = Ask.TWICE;
         else if (asks && slices.isEmpty()) ask = Ask.ONCE;
-        int bytes = transmit(route, ack, ask, slices);
+        transmit(route, ack, ask, slices);
         if (second != null) {
             second.lastUsed = env.now();
             transmit(second, ack, duplicated ? ask : null, duplicated ? slices : List.of());
         }
         pendingAcks.onSent(env.now());
         if (asks) probeTimer.onAsked(!slices.isEmpty());
-        return bytes;
     }
 
     private @Nullable Route secondRoute(Route first, Copy copy, Need ackNeeds) {
@@ -521,18 +503,18 @@ final class StreamSender {
         return second != null && second.tunnel.queueDelayMillis() == 0 ? second : null;
     }
 
-    private int transmit(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
+    private void transmit(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         if (!slices.isEmpty()) routes.onFragmentsSent(route);
         int bytes = 0;
         // Leases triple the size of a receipt. A peer that opened the stream can look them up, at no cost to our line.
         boolean withLeases = end == null && !(responder && slices.isEmpty() && scheduler.areAcksQueuing());
         for (DatagramWriter.Datagram datagram : writer.write(route, ack, ask, withLeases, slices, end)) {
-            TraceTag.Purpose purpose = datagram.tag().purpose();
             bytes += datagram.bytes().length;
             route.tunnel.send(route.lease, datagram.bytes(), datagram.tag());
-            if (purpose != TraceTag.Purpose.ACK) scheduler.charge(flow(), datagram.bytes().length);
         }
         scheduler.onSent(this, route.nackTarget, bytes);
-        return bytes;
+if (slices.isEmpty()) return;
+lossDetector.chargeWindows(bytes);
+if (queue != null) scheduler.charge(queue, bytes);
     }
 }

@@ -53,7 +53,6 @@ class TransferTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/longest-messages-lose-to-shorter.md")
     void alsoIfItNeedsMoreThanHalfOfTheLine() throws Refused {
         sendBesideShorterOnes(768 << 10, 1_400);
     }

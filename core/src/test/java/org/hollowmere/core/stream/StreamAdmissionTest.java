@@ -10,13 +10,13 @@ import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.hollowmere.core.tunnel.client.CongestionState;
 import org.junit.jupiter.api.Test;
 
-/** A destination that has used up its share of a congested network, and has a conversation under way. */
+/** A destination whose conversations can keep its line full, while its relays report queues. */
 class StreamAdmissionTest {
     private final FakeNetwork world = new FakeNetwork(1);
     private final FakeDestination alice = world.destination();
     private final FakeDestination bob = world.destination();
-    private final FakeDestination carol = world.destination();
-    private final Stream underWay = alice.app().connect(carol.address);
+private final FakeDestination carol = world.destination();
+private final List<Stream> underWay = new ArrayList<>();
 
     @Test
     void aPeerThatIsAskedForAgainAndAgainGetsATurnEveryFourSecondsAndOthersDoNot() {
@@ -28,7 +28,7 @@ class StreamAdmissionTest {
         for (int second = 0; second < 25; second++) {
             others.add(connect(stranger()));
             toBob.add(connect(bob.address));
-            if (toBob.removeIf(Stream::hasRoom)) turns.add(world.now() - start);
+if (toBob.removeIf(this::sendsNow)) turns.add(world.now() - start);
             assertThat(toBob).noneMatch(Stream::hasRoom);
             assertThat(others).noneMatch(Stream::hasRoom);
             runCongested(1);
@@ -56,14 +56,12 @@ class StreamAdmissionTest {
         alice.uplinkDatagrams = 10;
         for (int i = 0; i < 60; i++) alice.app().send(connect(world.destination().address), 3_000);
         world.run(2_000);
-        CongestionState load = alice.tunnels().load();
-        load.onRequestsFailed();
-        load.setQueueDelays(2_000, 2_000, 2_000, 2_000);
-        load.onQueueOfOthers(true, 2_000);
-        load.onQueueOfOthers(false, 2_000);
+alice.tunnels().load().setQueueDelays(2_000, 2_000, 2_000, 2_000);
         bob.statesItsStart = true;
         bob.restart();
 
+// It is admitted as a prober is, by asking again and again.
+for (int i = 0; i < 2; i++, world.run(2_000)) connect(bob.address);
         Letter letter = alice.app().send(connect(bob.address), 100);
         world.run(10_000);
         assertThat(letter.delivered).isTrue();
@@ -85,7 +83,7 @@ class StreamAdmissionTest {
         congest();
         for (int i = 0; i < 256; i++) connect(stranger());
         for (int i = 0; i < 2; i++) {
-            assertThat(alice.app().tryConnect(bob.address)).isNull();
+            assertThat(connect(bob.address).hasRoom()).isFalse();
             runCongested(2);
         }
         assertThat(connect(bob.address).hasRoom()).isTrue();
@@ -95,9 +93,8 @@ class StreamAdmissionTest {
     void aStreamThatARestartEndedMayBeOpenedAgainAndSendsItsFirstMessage() {
         bob.ackMillis = -1;
         Stream old = alice.app().connect(bob.address);
-        congest();
-        alice.app().send(old, 100);
-        runCongested(3);
+alice.app().send(old, 100);
+congest(8);
         bob.ackMillis = 1;
         bob.restart();
         for (int second = 0; second < 20 && alice.app().closedFor(old) == null; second++) runCongested(1);
@@ -113,6 +110,7 @@ class StreamAdmissionTest {
     void streamsWaitBeforeTheyAreRefusedAndAreToldWhenTheyMayStart() {
         congest();
         Stream refused = connect(stranger());
+assertThat(refused.hasRoom()).isFalse();
         runCongested(29);
         assertThat(alice.app().closedFor(refused)).isNull();
         runCongested(2);
@@ -122,7 +120,7 @@ class StreamAdmissionTest {
         alice.app().onRoom = told::add;
         Stream waiting = connect(bob.address);
         assertThat(waiting.hasRoom()).isFalse();
-        alice.tunnels().load().setQueueDelays(0, 0, 0, 0);
+        alice.tunnels().reportQueues(0);
         world.run(20_000);
         assertThat(told).containsExactly(waiting);
     }
@@ -133,49 +131,59 @@ class StreamAdmissionTest {
         for (int second = 0; second < 120; second++) {
             if (second % 3 == 0) ordinary.add(connect(stranger()));
             if (second < 60) world.run(1_000);
-            else runCongested(1);
+else runReporting(1);
             if (second >= 60) for (int i = 0; i < 2; i++) connect(bob.address);
         }
         assertThat(ordinary).allMatch(Stream::hasRoom);
     }
 
-    @Test
-    void aRefusalDoesNotCauseTheNextOnceTheSurgeIsOver() {
-        for (int second = 0; second < 60; second++, world.run(1_000)) connect(stranger());
-        for (int second = 0; second < 40; second++, runCongested(1)) {
-            for (int i = 0; i < 5; i++) connect(stranger());
-        }
-        assertThat(alice.tunnels().load().newStreams().isRefusing()).isTrue();
-        for (int second = 0; second < 25; second++, runCongested(1)) connect(stranger());
+@Test void aRefusalDoesNotCauseTheNextOnceTheSurgeIsOver() {
+congest();
+Stream refused = connect(stranger());
+assertThat(refused.hasRoom()).isFalse();
+runCongested(40);
+assertThat(alice.app().closedFor(refused)).isEqualTo(Reason.NO_CAPACITY);
 
-        var ordinary = new ArrayList<Stream>();
-        for (int second = 0; second < 30; second++, runCongested(1)) ordinary.add(connect(stranger()));
-        assertThat(ordinary).allMatch(Stream::hasRoom);
-    }
+for (int second = 0; second < 25; second++, runReporting(1)) connect(stranger());
+
+for (int second = 0; second < 30; second++, runReporting(1)) assertThat(sendsNow(connect(carol.address))).isTrue();
+}
 
     @Test
     void aDestinationThatStartsDuringCongestionMayOpenStreamsAtAModestRate() {
         var ordinary = new ArrayList<Stream>();
-        for (int i = 0; i < 40; i++, runCongested(3)) ordinary.add(connect(stranger()));
+        for (int i = 0; i < 40; i++, runReporting(3)) ordinary.add(connect(stranger()));
         assertThat(ordinary).allMatch(Stream::hasRoom);
     }
 
-    /** Ends with the limiter's burst used up. */
-    private void congest() {
-        runCongested(90);
-        for (int i = 0; i < 2; i++) alice.tunnels().load().newStreams().start();
-    }
+private void congest() { congest(90); }
 
-    private void runCongested(int seconds) {
-        CongestionState load = alice.tunnels().load();
-        for (int i = 0; i < seconds; i++) {
-            alice.app().send(underWay, 100);
-            load.setQueueDelays(500, 500, 500, 500);
-            load.onCongestion(500);
-            load.onRoundTrip(3_000);
-            world.run(1_000);
-        }
-    }
+private void congest(int seconds) {
+while (underWay.size() < 12) {
+underWay.add(connect(world.destination().address));
+alice.app().send(underWay.getLast(), 100);
+}
+world.run(3_000);
+alice.uplinkDatagrams = 12;
+runCongested(seconds);
+}
+
+private void runCongested(int seconds) {
+for (int i = 0; i < seconds; i++) {
+alice.turn(() -> { for (int round = 0; round < 2; round++) underWay.forEach(stream -> alice.app().trySend(stream, 900)); });
+runReporting(1);
+}
+}
+
+private void runReporting(int seconds) {
+for (int i = 0; i < seconds; i++, world.run(1_000)) alice.turn(() -> alice.tunnels().reportQueues(500));
+}
+
+private boolean sendsNow(Stream stream) {
+int before = world.ledger.letters.size();
+alice.turn(() -> alice.app().trySend(stream, 100));
+return world.ledger.letters.size() > before;
+}
 
     private Stream connect(Address peer) {
         var opened = new ArrayList<Stream>();

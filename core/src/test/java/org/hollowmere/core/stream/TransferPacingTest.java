@@ -15,10 +15,7 @@ class TransferPacingTest {
 
     @BeforeEach
     void report() {
-        alice.turn(() -> {
-            alice.tunnels().load().setQueueDelays(200, 200, 200, 200);
-            alice.tunnels().load().onCongestion(200);
-        });
+        alice.turn(() -> alice.tunnels().reportQueues(200));
     }
 
     @Test
@@ -79,13 +76,12 @@ class TransferPacingTest {
         reportEvery(1_000, 2_000);
         world.run(16_000);
 
-        int sentInFiveSeconds = (int) (5 * alice.tunnels().load().bulk().bytesPerSecond());
+        int sentInFiveSeconds = (int) (5 * alice.tunnels().outs.stream().mapToDouble(out -> out.window().bytesPerSecond()).sum());
         assertThat(alice.app().connect(bob.address).hasRoomFor(sentInFiveSeconds))
                 .isTrue();
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/transfers-overtaken-by-congestion.md")
     void aMessageThatWasAcceptedBeforeTheCongestionLastedDoesNotTimeOut() {
         Letter letter = alice.app().send(alice.app().connect(bob.address), 200_000);
         reportEvery(1_000, Stream.OUTCOME_WITHIN_MILLIS);

@@ -2,6 +2,8 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.hollowmere.core.flow.CongestionWindow;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,7 +38,8 @@ final class FakeTunnels implements Tunnels {
 
     private final FakeNetwork world;
     private final FakeDestination destination;
-    private final CongestionState load;
+    private final Timers timers;
+private final CongestionState load;
     private double uplinkFreeAt;
 
     private boolean closed;
@@ -88,6 +91,7 @@ final class FakeTunnels implements Tunnels {
 
     final class Out extends Path implements Tunnel.Outbound {
         private final ArrayDeque<Long> queue = new ArrayDeque<>();
+private final CongestionWindow window = new CongestionWindow(timers, 1 << 20, RateClass.CHAT.cellsPerSecond * CellFormat.MAX_DATAGRAM, () -> 2 * roundTripMillis() + 600, () -> { if (!closed) destination.streams().onRoom(); });
         private boolean roomAwaited;
 
         @Override
@@ -115,6 +119,8 @@ final class FakeTunnels implements Tunnels {
         public boolean isJammed() {
             return false;
         }
+
+@Override public CongestionWindow window() { return window; }
 
         private boolean hasShortQueue(int most) {
             return queue.isEmpty() || (queue.size() < most && world.now() - queue.element() < TARGET_MILLIS);
@@ -205,7 +211,8 @@ final class FakeTunnels implements Tunnels {
     }
 
     FakeTunnels(FakeNetwork world, FakeDestination destination, Timers timers) {
-        this.load = new CongestionState(timers);
+        this.timers = timers;
+this.load = new CongestionState(timers);
         this.world = world;
         this.destination = destination;
         for (int i = 0; i < 2; i++) {
@@ -263,6 +270,12 @@ final class FakeTunnels implements Tunnels {
         if (old instanceof In in) world.after(RETIRED_MILLIS, () -> world.gateways.remove(in.id));
         destination.onTunnelsChanged();
     }
+
+/** Every tunnel reports this queue, although none has one. */
+void reportQueues(long millis) {
+load.setQueueDelays(millis, millis, millis, millis);
+if (millis > 0) for (Out out : outs) out.window.onQueue(millis, out.roundTripMillis());
+}
 
     void addInbound(int count) {
         for (int i = 0; i < count; i++) add(new In(), LIFE_MILLIS);

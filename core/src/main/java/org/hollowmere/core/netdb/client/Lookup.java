@@ -128,7 +128,6 @@ final class Lookup {
     void stop() {
         over = true;
         timer.cancel();
-        tunnelRpc.onEnded(this);
     }
 
     private void askAgain() {
@@ -144,7 +143,7 @@ final class Lookup {
             count += hedges;
         }
         long timeout = 0;
-        for (int i = 0; i < count && tunnelRpc.mayLookUp(this, rounds > 0); i++) {
+        for (int i = 0; i < count && (rounds > 0 ? tunnelRpc.mayRetry() : tunnelRpc.mayAsk()); i++) {
             // Under overload many lookups of a popular key get this far, so half of the requests still go to cache
             // nodes.
             boolean throughCacheNode = hasCacheNodes() && (rounds < ROUNDS_THROUGH_CACHE_NODES || i % 2 == 1);
@@ -254,7 +253,7 @@ final class Lookup {
 
     /** Asks only floodfills not yet asked, so that UNSURE replies cannot cause a tight loop. */
     private void askOthersAtOnce() {
-        while (wantsAnotherAnswer() && tunnelRpc.mayLookUp(this, true)) {
+        while (wantsAnotherAnswer() && tunnelRpc.mayRetry()) {
             if (ask(false, false) == 0) return;
         }
     }
@@ -284,7 +283,6 @@ final class Lookup {
     }
 
     private void giveUp() {
-        if (asks > 0) tunnelRpc.onRequestsFailed();
         fail(asks == 0 ? LookupClient.Failure.NOT_READY : LookupClient.Failure.TIMEOUT);
     }
 

@@ -277,7 +277,6 @@ public final class Publication {
         if (answeredTurn >= round || (round - answeredTurn > MAX_SILENT_ROUNDS && !tunnelRpc.isCrowded())) {
             suspect(replica);
         } else if (round == turn) {
-            tunnelRpc.onRequestsFailed();
             troubled = true;
             listener.onTrouble();
         }

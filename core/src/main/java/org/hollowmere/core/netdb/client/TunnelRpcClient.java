@@ -49,7 +49,6 @@ public final class TunnelRpcClient {
     private final RpcTimeout margin = new RpcTimeout();
     private final TokenBucket retries;
     private final TokenBucket congestedRequests;
-    private final LookupQueue lookups;
     private final ExpiringMap<Long, Awaited> awaited;
 
     /**
@@ -65,7 +64,6 @@ public final class TunnelRpcClient {
         this.tunnels = tunnels;
         retries = new TokenBucket(env.timers(), 6, 120);
         congestedRequests = new TokenBucket(env.timers(), 1, 3);
-        lookups = new LookupQueue(env.timers());
         awaited = new ExpiringMap<>(env.timers(), 15_000, 4096);
         silent = new ExpiringMap<>(env.timers(), 30_000, 32);
     }
@@ -157,24 +155,8 @@ public final class TunnelRpcClient {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || congestedRequests.take();
     }
 
-    /** Whether this lookup may send a request now. Under overload, lookups take turns. */
-    boolean mayLookUp(Lookup lookup, boolean isRetry) {
-        if (tunnels.load().isOverloaded()) return lookups.takeTurn(lookup, bestHeadroom());
-        lookups.leave(lookup);
-        return isRetry ? mayRetry() : mayAsk();
-    }
 
-    /** The best tunnel decides, so that no hop can slow the lookups that need not pass it. */
-    private double bestHeadroom() {
-        return tunnels.outbound().stream()
-                .mapToDouble(Tunnel.Outbound::headroom)
-                .max()
-                .orElse(1);
-    }
 
-    void onEnded(Lookup lookup) {
-        lookups.leave(lookup);
-    }
 
     /** Whether it lately timed out, or is a card. */
     boolean isLastResort(RouterInfo floodfill) {
@@ -205,9 +187,6 @@ public final class TunnelRpcClient {
         silent.put(floodfill, true);
     }
 
-    void onRequestsFailed() {
-        tunnels.load().onRequestsFailed();
-    }
 
     void onHeard(RouterInfo floodfill) {
         silent.remove(floodfill.id().revealPrefix());

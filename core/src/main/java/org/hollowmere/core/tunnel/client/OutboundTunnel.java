@@ -1,11 +1,12 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.flow.CongestionWindow;
+import java.util.Comparator;
 import java.util.ArrayList;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.CellPacker;
@@ -32,6 +33,11 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     private static final long JAMMED_MILLIS = 700;
 
+/** More than credit lets a new tunnel have in flight, so the window limits nothing until a hop reports a queue. */
+private static final int FIRST_WINDOW = 1 << 20;
+
+private static final long PEERS_TUNNELS_MILLIS = 600;
+
     /** The one source of all that is sent. */
     private static final long OWNER = 0;
 
@@ -42,10 +48,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
     private final Timers timers;
     private final CoDel queue = new CoDel();
     private final RecentTargets recentTargets = new RecentTargets();
-    private final SlowStart slowStart;
-    private final OverloadPacer overloadPacer;
-    private final Timer paced;
-    private long linkDelayedAt = Long.MIN_VALUE / 2;
+private final CongestionWindow window;
     private boolean roomAwaited;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Environment env) {
@@ -58,11 +61,9 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         timers = env.timers();
 
         packer = new CellPacker(env.timers(), sender, CellFormat.OUTWARD, this::emit);
-        slowStart = new SlowStart(timers, circuit.rateClass);
-        overloadPacer = new OverloadPacer(timers, circuit.rateClass);
-        paced = timers.timer(this::offerRoom);
-        // Otherwise each replacement would fill the same relays again, with its whole first window.
-        if (pool.areRelaysJammed()) slowStart.restart(0);
+window = new CongestionWindow(timers, FIRST_WINDOW, circuit.rateClass.cellsPerSecond * CellFormat.MAX_DATAGRAM, this::patienceMillis, pool::onRoom);
+// Otherwise each replacement would fill the same relays again, with its whole first window.
+pool.outbound().stream().map(Tunnel.Outbound::window).max(Comparator.comparingDouble(CongestionWindow::bytesPerSecond)).ifPresent(window::startLike);
     }
 
     @Override
@@ -70,9 +71,6 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         // No gateway gives out this id. The datagram would be posted as a request, and its NACK blame a floodfill.
         if (to.id() == DeliveryInstruction.TO_FLOODFILL) return;
         add(new DeliveryInstruction(to.gateway(), to.id(), datagram), tag);
-        if (pool.load().isOverloaded()) overloadPacer.onSent(datagram.length);
-        slowStart.onSent(datagram.length);
-        wakeAfterPacing();
     }
 
     @Override
@@ -103,10 +101,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         return waitMillis() >= JAMMED_MILLIS;
     }
 
-    @Override
-    public double headroom() {
-        return overloadPacer.headroom();
-    }
+@Override public CongestionWindow window() { return window; }
 
     private void add(DeliveryInstruction delivery, TraceTag tag) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
@@ -125,22 +120,14 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         if (recentTargets.has(target, timers.now())) pool.onNack(target, nack, waitMillis);
     }
 
-    /** A queue for our own link needs no pacing: the tunnel has no room while it lasts, and has when it ends. */
-    @Override
-    void onCongestion(long queueMillis, Contact hop) {
-        if (isAtRelay(queueMillis)) overloadPacer.onQueue(queueMillis);
-        if (queueMillis >= JAMMED_MILLIS && isAtRelay(queueMillis)) {
-            slowStart.restart(queueMillis);
-            wakeAfterPacing();
-            pool.onJammedRelay();
-        }
-        super.onCongestion(queueMillis, hop);
-    }
+@Override void onCongestion(long queueMillis, Contact hop) {
+window.onQueue(queueMillis, roundTripMillis());
+super.onCongestion(queueMillis, hop);
+}
 
-    @Override
-    boolean isAtRelay(long queueMillis) {
-        return timers.now() - linkDelayedAt > queueMillis;
-    }
+/** How long an acknowledgement can take by this tunnel's doing. No peer has a say in it. */
+private long patienceMillis() { return 2 * roundTripMillis() + PEERS_TUNNELS_MILLIS + 3 * queueDelayMillis(); }
+
 
     @Override
     void askForEcho() {
@@ -162,16 +149,10 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     /** Queued datagrams cannot be withdrawn or reordered, so the tunnel takes no more while cells are delayed. */
     private boolean hasRoomBelow(int cells) {
-        return packer.cellsWaiting() < cells && waitMillis() < CoDel.TARGET_MILLIS && pacingDelayMillis() == 0;
+        return packer.cellsWaiting() < cells && waitMillis() < CoDel.TARGET_MILLIS;
     }
 
-    private void wakeAfterPacing() {
-        if (pacingDelayMillis() > 0) paced.after(pacingDelayMillis());
-    }
 
-    private long pacingDelayMillis() {
-        return Math.max(slowStart.delayMillis(), overloadPacer.delayMillis());
-    }
 
     private long waitMillis() {
         return Math.max(packer.waitMillis(OWNER), sender.sojournMillis());
@@ -185,7 +166,6 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     @Override
     public void onCongested(long waitMillis) {
-        if (circuit.link.isSuspected() || pool.isUplinkBacklogged()) linkDelayedAt = timers.now();
         onCongestion(waitMillis, circuit.hops.getFirst());
     }
 
@@ -228,7 +208,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
     @Override
     void close() {
         super.close();
-        paced.cancel();
+        window.close();
         packer.clear();
         sender.close();
     }

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.tunnel.cell.Lease;
 
@@ -53,13 +54,8 @@ public interface Tunnel {
         /** Whether its queue is so long that even datagrams which ignore {@link #hasRoom} should not be sent. */
         boolean isJammed();
 
-        /**
-         * Under overload, how many times the least rate of lookups it may bear. That is 1 after a queue, and doubles with
-         * time.
-         */
-        default double headroom() {
-            return 1;
-        }
+/** For what the sender expects to be acknowledged. The tunnel shrinks it, and the sender charges it and keeps to it. */
+CongestionWindow window();
 
         /** Whether {@code router} is the first hop, the one that knows who we are. */
         boolean hasGuard(Contact router);

@@ -29,18 +29,9 @@ class ReportedQueuesTest {
     private final App sender = network.relays.getFirst().hostUnpublished();
     private final List<LeaseSet> found = new ArrayList<>();
 
-    @Test
-    void onceALookupHasTimedOutAmongLongQueuesTheOthersTakeTurns() {
-        List<App> peers = hostPeers();
-        overload();
-
-        peers.forEach(this::lookUp);
-        report(_ -> true, 600, 4_000);
-        assertThat(found).hasSizeBetween(1, 7);
-    }
 
     @Test
-    void theyNoLongerDoSoonAfterTheQueuesHaveGone() {
+    void lookupsAreQuickSoonAfterTheQueuesHaveGone() {
         List<App> peers = hostPeers();
         overload();
         network.run(20_000);
@@ -48,7 +39,6 @@ class ReportedQueuesTest {
         peers.forEach(this::lookUp);
         network.run(4_000);
         assertThat(found).hasSameSizeAs(peers);
-        assertThat(sender.tunnels().load().isOverloaded()).isTrue();
     }
 
     @Test
@@ -57,7 +47,6 @@ class ReportedQueuesTest {
     }
 
     @Test
-    @ExpectedToFail("Tunnels with long queues are paced, and are not replaced while all report queues")
     void norDoLongOnesThatAFewRelaysInvent() throws Exception {
         assertThat(messagesDeliveredWhileMiddleHopsReport(1_900)).isEqualTo(MESSAGES);
     }
@@ -68,7 +57,6 @@ class ReportedQueuesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/one-lookup-paces-a-surge.md")
     void norDoesOneInWhichASingleLookupHasTimedOut() throws Exception {
         assertThat(messagesDeliveredInASurge(true)).isEqualTo(BURST);
     }
@@ -84,7 +72,6 @@ class ReportedQueuesTest {
         report(_ -> true, 600, 20_000);
         network.cutOff.clear();
         report(_ -> true, 600, 5_000);
-        assertThat(sender.tunnels().load().isOverloaded()).isTrue();
     }
 
     /** Four a second, each on a new stream. */

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination that has long sent one message a second, each on a new stream, so that it is no part of a surge. */
-class OpeningWindowTest {
+class SteadyLoadTest {
     private final FakeNetwork world = new FakeNetwork(1);
     private final FakeDestination alice = world.destination();
     private final List<FakeDestination> peers =
@@ -93,7 +93,6 @@ class OpeningWindowTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/retries-crowd-out-new-streams.md")
     void norDoRetriesForAFewPeersThatAreAway() {
         assertThat(refusedOnANarrowLineWhileRetrying(4)).isZero();
     }
@@ -128,10 +127,7 @@ class OpeningWindowTest {
         accepted.clear();
         for (int i = 0; i < seconds; i++) {
             alice.turn(() -> {
-                if (queues) {
-                    alice.tunnels().load().setQueueDelays(500, 500, 500, 500);
-                    alice.tunnels().load().onCongestion(500);
-                }
+                if (queues) alice.tunnels().reportQueues(500);
                 streams.add(open(peers.get(sent++ % peers.size())));
             });
             world.run(1_000);
