@@ -11,29 +11,45 @@ import org.hollowmere.core.time.Timers;
  *
  * <p>Only a report shrinks it, as with ECN (RFC 3168), since links retransmit and add jitter. It then keeps what the path
  * holds without the queue, and an allowance in the queue, as in FAST TCP. The allowance falls as the queue grows, so all
- * senders settle at one rate, and a thousand of them need a queue only 30 times as long as one does. A window that is
- * smaller than what is sent at once becomes a pause, as in Swift.
+ * senders settle at one rate, and a thousand of them need a queue only ten times as long as one does. A small window is
+ * paced, so it can be less than one datagram, as in Swift.
  */
 public final class CongestionWindow {
-    /** The bytes that a sender may keep in a queue, times that queue's milliseconds. */
-    private static final double ALLOWANCE = Double.parseDouble(System.getProperty("x.c", "1000")) * 1000;
+    /** A round trip crosses several queues, of which a report tells only one. */
+    private static final int QUEUES_FOR_EACH_REPORT = 3;
 
-    /** A gateway holds a burst of this size, so a smaller flight is no measure of what it can take. */
-    private static final int LEAST_BEFORE_A_DROP = 4_000;
+    /** A sender with little in flight hears of a lasting queue only about this often, or in so many round trips. */
+    private static final long QUIET_AFTER_MILLIS = 4_000;
 
-    private static final double DECREASE_AFTER_A_DROP = 0.6;
+    private static final int QUIET_ROUND_TRIPS = 4;
+
+    /** About a datagram. A smaller flight is no measure of what a gateway can take. */
+    private static final int LEAST_BEFORE_A_DROP = 1_000;
+
+    /** So that one report does not take everything from a window that happened to be idle. */
+    private static final int ALLOWANCES_BEFORE_A_REPORT = 16;
+
+    private static final double DECREASE = 0.7;
+    private static final double SLIGHT_DECREASE = 0.85;
+
+    /** A smaller window is spread over its round trip, since a gateway that carries so little holds no burst. */
+    private static final int PACED_BELOW = 8_000;
 
     /** Soon after a report, the growth in each round trip, as a share of the window (Scalable TCP). Later it doubles. */
     private static final double GROWTH = 0.2;
-
-    /** Without reports, an unused window doubles in this time, up to its first size. */
-    private static final long RECOVERY_MILLIS = 3_000;
 
     /** Whatever the window, something may be sent this often. It is the longest wait for a resend. */
     private static final long MAX_PAUSE_MILLIS = 5_000;
 
     /** Until a round trip has been measured. */
     private static final int USUAL_ROUND_TRIP_MILLIS = 800;
+
+    /**
+     * @param allowance the bytes that it may keep in a queue of one second. In one half as long it may keep four times as many
+     * @param recoveryMillis the time in which it doubles without being used or reported, up to its first size
+     * @param leastPerSecond the bytes that may be sent whatever is reported
+     */
+    public record Terms(int firstSize, int allowance, long recoveryMillis, double leastPerSecond) {}
 
     /** What was sent at one time. It counts until it is acknowledged, is given up, or has been away too long. */
     public final class Flight {
@@ -46,9 +62,14 @@ public final class CongestionWindow {
 
         /** One that comes late still shows how long the round trip is. */
         public void onAcknowledged() {
+            // What was assumed for want of a measurement is forgotten at the first.
+            if (measuredAt < timers.now() - QUIET_AFTER_MILLIS) roundTrip = new RttEstimator(1 / 4f, 1 / 4f);
             roundTrip.add((float) Math.min(timers.now() - sentAt, patienceMillis.getAsLong()));
+            measuredAt = timers.now();
             recover();
-            if (2 * inFlight >= size) size += bytes * (timers.now() >= quietAt || size < allowance ? 1 : GROWTH);
+            if (2 * inFlight >= size)
+                size += Math.min(bytes, size)
+                        * (timers.now() >= quietAt || size < allowance ? 1 : isPaced() ? GROWTH / 2 : GROWTH);
             release();
         }
 
@@ -60,12 +81,11 @@ public final class CongestionWindow {
     }
 
     private final Timers timers;
-    private final int firstSize;
-    private final double reservedPerSecond;
+    private final Terms terms;
     private final LongSupplier patienceMillis;
     private final Timer wake;
     private final ArrayDeque<Flight> oldestFirst = new ArrayDeque<>(2);
-    private final RttEstimator roundTrip = new RttEstimator(1 / 4f, 1 / 4f);
+    private RttEstimator roundTrip = new RttEstimator(1 / 4f, 1 / 4f);
     private double size;
     private long inFlight;
     private double allowance;
@@ -77,21 +97,19 @@ public final class CongestionWindow {
     private long roundEndsAt = Long.MIN_VALUE;
     private long quietAt = Long.MIN_VALUE;
     private long recoveredAt;
+    private long measuredAt = Long.MIN_VALUE;
     private long sentAt;
     private int lastSent;
 
     /**
-     * @param reservedPerSecond the bytes that may be sent whatever is reported
      * @param patienceMillis how long a flight counts, so that no silent peer can fill the window
      * @param onRoom runs once after {@link #hasRoom} was false, when it no longer is
      */
-    public CongestionWindow(
-            Timers timers, int firstSize, double reservedPerSecond, LongSupplier patienceMillis, Runnable onRoom) {
+    public CongestionWindow(Timers timers, Terms terms, LongSupplier patienceMillis, Runnable onRoom) {
         this.timers = timers;
-        this.firstSize = firstSize;
-        this.reservedPerSecond = reservedPerSecond;
+        this.terms = terms;
         this.patienceMillis = patienceMillis;
-        this.size = firstSize;
+        this.size = terms.firstSize;
         this.wake = timers.timer(() -> {
             if (!hasRoom()) return;
             awaited = false;
@@ -118,42 +136,62 @@ public final class CongestionWindow {
     }
 
     /**
-     * A relay has reported a queue. It is believed only as far as round trips are longer than {@code idleMillis}, which
-     * they would take at least without it.
+     * A relay has reported a queue. While round trips are being measured, it is believed only as far as they are longer than
+     * that of the tunnel alone.
      */
-    public void onQueue(long reportedMillis, long idleMillis) {
+    public void onQueue(long reportedMillis, long tunnelMillis) {
         expire();
+        // A tunnel that was built among queues has never been timed without them.
+        long idle = Math.min(tunnelMillis, USUAL_ROUND_TRIP_MILLIS / 2);
+        if (measuredAt < timers.now() - QUIET_AFTER_MILLIS) roundTrip.start((float) (2 * idle + reportedMillis), 0);
         Flight oldest = oldestFirst.peek();
-        double measured = Math.max(roundTripMillis(), oldest == null ? 0 : (double) (timers.now() - oldest.sentAt));
-        double queue = Math.max(CoDel.TARGET_MILLIS, Math.min((double) reportedMillis, measured - idleMillis));
-        allowance = ALLOWANCE / queue;
-        shrinkTo(inUse(0) * Math.max(0, 1 - queue / measured) + allowance);
+        double away = Math.max(roundTripMillis(), oldest == null ? 0 : (double) (timers.now() - oldest.sentAt));
+        double queuing = Math.max(CoDel.TARGET_MILLIS, away - idle);
+        double seconds =
+                Math.clamp(QUEUES_FOR_EACH_REPORT * (double) reportedMillis, CoDel.TARGET_MILLIS, queuing) / 1000;
+        allowance = terms.allowance / (seconds * seconds);
+        // A small one that is unused loses only a part, or rare reports would keep a long message waiting for ever.
+        boolean resting = size < terms.firstSize / 8.0
+                && sentAt < timers.now() - 2 * QUIET_AFTER_MILLIS
+                && timers.now() >= quietAt;
+        shrinkTo(inUse(resting ? size : ALLOWANCES_BEFORE_A_REPORT * terms.allowance)
+                        * Math.max(0, 1 - Math.min((double) reportedMillis, queuing) / away)
+                + allowance);
     }
 
-    /** A gateway had no room for a datagram. */
-    public void onDropped() {
-        allowance = 0;
-        shrinkTo(inUse(LEAST_BEFORE_A_DROP) * DECREASE_AFTER_A_DROP);
-    }
-
-    /** Takes over what another has learnt, since a new path through the same network is probably no better. */
+    /** Starts no wider than the window of a path that it replaces, as in RFC 9040. It has had no report, so it grows quickly. */
     public void startLike(CongestionWindow other) {
         other.recover();
-        size = Math.min(size, other.size);
-        quietAt = other.quietAt;
-        recoveredAt = other.recoveredAt;
+        if (other.size >= Math.min(size, terms.firstSize)) return;
+        size = other.size;
+        roundTrip.start((float) other.roundTripMillis(), 0);
+        recoveredAt = Math.max(recoveredAt, other.recoveredAt);
+    }
+
+    /** A gateway had no room for a datagram. A paced sender that is also getting some through is only just too fast. */
+    public void onDropped() {
+        allowance = 0;
+        boolean nearlyRight = isPaced() && timers.now() < measuredAt + (long) roundTripMillis();
+        shrinkTo(nearlyRight ? inUse(size) * SLIGHT_DECREASE : inUse(LEAST_BEFORE_A_DROP) * DECREASE);
+    }
+
+    /** It will be idle until then, so the absence of reports shows nothing. */
+    public void holdUntil(long time) {
+        recover();
+        quietAt = Math.max(quietAt, time + QUIET_AFTER_MILLIS);
+        recoveredAt = quietAt;
     }
 
     /** Whether reports keep it below its first size. */
     public boolean isReduced() {
         recover();
-        return size < firstSize;
+        return size < terms.firstSize;
     }
 
     /** What it would carry if it were always full. */
     public double bytesPerSecond() {
         recover();
-        return Math.max(reservedPerSecond, 1000 * size / roundTripMillis());
+        return Math.max(terms.leastPerSecond, 1000 * size / roundTripMillis());
     }
 
     public void close() {
@@ -165,30 +203,37 @@ public final class CongestionWindow {
     private long roomAt() {
         expire();
         recover();
-        long at = lastSent > size ? sentAt + (long) (roundTripMillis() * lastSent / size) : Long.MIN_VALUE;
+        long at = isPaced() ? sentAt + (long) (roundTripMillis() * lastSent / size) : Long.MIN_VALUE;
         if (inFlight >= size) at = Math.max(at, oldestFirst.element().sentAt + patienceMillis.getAsLong());
-        return Math.min(at, sentAt + Math.min((long) (1000 * lastSent / reservedPerSecond), MAX_PAUSE_MILLIS));
+        return Math.min(at, sentAt + Math.min((long) (1000 * lastSent / terms.leastPerSecond), MAX_PAUSE_MILLIS));
     }
 
-    private double inUse(int least) {
+    private boolean isPaced() {
+        return size < PACED_BELOW;
+    }
+
+    private double inUse(double least) {
         recover();
         if (timers.now() >= roundEndsAt) {
             roundEndsAt = timers.now() + (long) roundTripMillis();
-            beforeReports = Math.min(size, (double) Math.max(inFlight, least));
+            beforeReports = Math.min(size, Math.max((double) inFlight, least));
         }
         return beforeReports;
     }
 
-    private void shrinkTo(double bytes) {
-        size = Math.min(size, Math.max(bytes, reservedPerSecond * roundTripMillis() / 1000));
-        quietAt = timers.now() + 2 * (long) roundTripMillis();
+    /** It stays as it is if it is smaller, and never goes below what is reserved. */
+    public void shrinkTo(double bytes) {
+        size = Math.min(size, Math.max(bytes, terms.leastPerSecond * roundTripMillis() / 1000));
+        quietAt = timers.now()
+                + (long) Math.clamp(
+                        QUIET_ROUND_TRIPS * roundTripMillis(), (double) QUIET_AFTER_MILLIS, 3.0 * QUIET_AFTER_MILLIS);
         recoveredAt = quietAt;
     }
 
     private void recover() {
         long now = timers.now();
-        if (size >= firstSize || now <= recoveredAt) return;
-        size = Math.min(firstSize, size * StrictMath.pow(2, (now - recoveredAt) / (double) RECOVERY_MILLIS));
+        if (size >= terms.firstSize || now <= recoveredAt) return;
+        size = Math.min(terms.firstSize, size * StrictMath.pow(2, (now - recoveredAt) / (double) terms.recoveryMillis));
         recoveredAt = now;
     }
 
@@ -202,7 +247,7 @@ public final class CongestionWindow {
         assert inFlight == 0;
     }
 
-    private double roundTripMillis() {
+    public double roundTripMillis() {
         return roundTrip.isKnown() ? Math.max(1, roundTrip.mean()) : USUAL_ROUND_TRIP_MILLIS;
     }
 }

@@ -27,6 +27,11 @@ public final class RateMeter {
         return perSecond(now) * spanMillis / 1000;
     }
 
+    /** An average starts at zero. This corrects for that, in one that has been kept for so long. */
+    public double perSecond(long now, long keptMillis) {
+        return perSecond(now) / -StrictMath.expm1(-keptMillis / spanMillis);
+    }
+
     public double perSecond(long now) {
         return perSecond == 0 || now == asOf ? perSecond : perSecond * StrictMath.exp((asOf - now) / spanMillis);
     }

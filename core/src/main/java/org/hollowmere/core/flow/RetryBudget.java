@@ -3,7 +3,7 @@ package org.hollowmere.core.flow;
 import org.hollowmere.core.time.Timers;
 
 /**
- * Limits a destination's retries to a fraction of its first tries, so that they cannot multiply its load (as in Finagle
+ * Limits the retries to one peer to a fraction of the first tries, so that they cannot multiply its load (as in Finagle
  * and gRPC). Hedged requests are optional, and stop as soon as half of the budget is spent.
  */
 public final class RetryBudget {

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.membership.Reachability;
+import org.hollowmere.core.stream.Bottleneck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,22 @@ public record RouterStatus(
         return awaited == null;
     }
 
-    /** {@code duplicated} is true if another router was recently online with the same keys. */
+    /**
+     * @param duplicated whether another router was recently online with the same keys
+     * @param waiting the streams that have a message waiting for admission
+     * @param heldBackBy what has kept its messages waiting in the last few seconds, if anything has
+     */
     public record OfDestination(
-            boolean ready, int inboundTunnels, int outboundTunnels, int streams, boolean duplicated) {}
+            boolean ready,
+            int inboundTunnels,
+            int outboundTunnels,
+            int streams,
+            boolean duplicated,
+            int waiting,
+            @Nullable Bottleneck heldBackBy) {
+        /** One that nothing holds back. */
+        public OfDestination(boolean ready, int inboundTunnels, int outboundTunnels, int streams, boolean duplicated) {
+            this(ready, inboundTunnels, outboundTunnels, streams, duplicated, 0, null);
+        }
+    }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
@@ -29,10 +30,11 @@ final class AcceptedPlaces extends StreamPlaces {
     /** A peer that holds more of the places than this gets no notice. */
     private static final double MOST_FOR_ONE_PEER = 1 / 16.0;
 
-    private final StreamEnvironment env;
+    private final Timers timers;
+    private final RandomGenerator random;
     private final Timer review;
     private final Timer makingRoom;
-    private final LinkedHashMap<StreamConnection, Notice> notices = new LinkedHashMap<>(2);
+    private final LinkedHashMap<Occupant, Notice> notices = new LinkedHashMap<>(2);
     private long wantedUntil = Long.MIN_VALUE;
     private long soldUntil = Long.MIN_VALUE;
 
@@ -48,17 +50,17 @@ final class AcceptedPlaces extends StreamPlaces {
         }
     }
 
-    AcceptedPlaces(StreamEnvironment env, StreamMemory memory) {
-        super(env.timers(), memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
-        Timers timers = env.timers();
-        this.env = env;
+    AcceptedPlaces(Timers timers, RandomGenerator random, StreamMemory memory) {
+        super(timers, memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
+        this.timers = timers;
+        this.random = random;
         this.review = timers.timer(this::review);
         this.makingRoom = timers.timer(this::makeRoom);
     }
 
     @Override
     boolean areSold() {
-        return isCrowded() || env.now() < soldUntil;
+        return isCrowded() || timers.now() < soldUntil;
     }
 
     @Override
@@ -78,7 +80,7 @@ final class AcceptedPlaces extends StreamPlaces {
 
     @Override
     void onWanted() {
-        wantedUntil = env.now() + GRACE_MILLIS;
+        wantedUntil = timers.now() + GRACE_MILLIS;
         if (!review.isSet()) review.after(0);
     }
 
@@ -86,7 +88,7 @@ final class AcceptedPlaces extends StreamPlaces {
         if (isFull(FULL)) makingRoom.after(0);
     }
 
-    void onStamp(StreamConnection stream, long stamp) {
+    void onStamp(Occupant stream, long stamp) {
         Notice notice = notices.get(stream);
         if (notice == null) return;
         if (stream.buysPlace(notice.nonce, stamp)) {
@@ -97,20 +99,20 @@ final class AcceptedPlaces extends StreamPlaces {
         }
     }
 
-    void onPaid(StreamConnection stream) {
+    void onPaid(Occupant stream) {
         notices.remove(stream);
         // Or a few payments would buy up the room for growth, which could then not be taken back.
         if (isFull(FULL)) stream.shrink();
         stream.place().onPaid();
     }
 
-    void onEnded(StreamConnection stream) {
+    void onEnded(Occupant stream) {
         notices.remove(stream);
     }
 
     /** Growth that cannot be taken back may end streams whose notice has not run out. Those that grew most go first. */
     @Override
-    List<StreamConnection> inOrderOfEviction(List<StreamConnection> ranked) {
+    List<Occupant> inOrderOfEviction(List<Occupant> ranked) {
         var ordered = new ArrayList<>(ranked.stream().filter(this::mayLose).toList());
         ranked.stream()
                 .filter(stream -> !mayLose(stream))
@@ -121,12 +123,12 @@ final class AcceptedPlaces extends StreamPlaces {
 
     private void review() {
         makeRoom();
-        notices.values().removeIf(notice -> env.now() >= notice.issuedAt + NOTICE_LIFETIME_MILLIS);
-        boolean wanted = env.now() < wantedUntil;
+        notices.values().removeIf(notice -> timers.now() >= notice.issuedAt + NOTICE_LIFETIME_MILLIS);
+        boolean wanted = timers.now() < wantedUntil;
         if (areSold()) issueNotices(wanted);
         notices.forEach((stream, notice) -> {
-            if (env.now() < notice.repeatAt || env.now() > notice.issuedAt + GRACE_MILLIS) return;
-            notice.repeatAt = env.now() + REPEAT_MILLIS;
+            if (timers.now() < notice.repeatAt || timers.now() > notice.issuedAt + GRACE_MILLIS) return;
+            notice.repeatAt = timers.now() + REPEAT_MILLIS;
             stream.sendNotice(notice.nonce);
         });
         if (areSold() || !notices.isEmpty()) review.after(REVIEW_MILLIS);
@@ -136,34 +138,34 @@ final class AcceptedPlaces extends StreamPlaces {
     private void issueNotices(boolean wanted) {
         double perSecond = NOTICES_PER_SALE * soldPerSecond();
         double window = perSecond * GRACE_MILLIS / 1000;
-        for (StreamConnection stream : inOrderOfEviction(ranked())) {
+        for (Occupant stream : inOrderOfEviction(ranked())) {
             if (window <= 0 || perSecond <= 0) return;
             // A light stream frees only part of a place, and a heavy one is renewed by one sale.
             double places = Math.min(1, stream.place().weight() / (double) Place.ORDINARY_WEIGHT);
             window -= places;
             if (notices.containsKey(stream) || holdsTooMuch(stream)) continue;
             if (!wanted && stream.place().overdraft() == 0) continue;
-            notices.put(stream, new Notice(env.random().nextLong(), env.now()));
+            notices.put(stream, new Notice(random.nextLong(), timers.now()));
             perSecond -= places;
         }
     }
 
     private void makeRoom() {
         if (!isFull(FULL)) return;
-        for (StreamConnection stream : ranked()) {
+        for (Occupant stream : ranked()) {
             if (!isFull(AFTER_EVICTION)) return;
             if (mayLose(stream)) stream.abort(Reason.PEER_FULL);
         }
         // Or a flood could end its streams before their notices run out, and take all places again for nothing.
-        if (isFull(FULL) && env.now() < wantedUntil) soldUntil = env.now() + 2 * GRACE_MILLIS;
+        if (isFull(FULL) && timers.now() < wantedUntil) soldUntil = timers.now() + 2 * GRACE_MILLIS;
     }
 
-    private boolean mayLose(StreamConnection stream) {
+    private boolean mayLose(Occupant stream) {
         Notice notice = notices.get(stream);
-        return holdsTooMuch(stream) || (notice != null && env.now() >= notice.issuedAt + GRACE_MILLIS);
+        return holdsTooMuch(stream) || (notice != null && timers.now() >= notice.issuedAt + GRACE_MILLIS);
     }
 
-    private boolean holdsTooMuch(StreamConnection stream) {
+    private boolean holdsTooMuch(Occupant stream) {
         return heldBy(stream.peer()) > MOST_FOR_ONE_PEER * limit();
     }
 }

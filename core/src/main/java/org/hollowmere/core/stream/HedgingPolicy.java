@@ -17,8 +17,8 @@ record HedgingPolicy(
         SessionInitPacer initPacer) {
     private static final int MAX_FRAGMENTS = 5;
 
-/** A stream with fewer in flight is no transfer. */
-static final int FEW_DATAGRAMS = 4;
+    /** A stream with fewer in flight is no transfer. */
+    static final int FEW_DATAGRAMS = 4;
 
     /** What goes on the second route. */
     enum Copy {
@@ -30,8 +30,9 @@ static final int FEW_DATAGRAMS = 4;
     /** For a datagram with these fragments, which may be none. */
     Copy copyOf(List<Slice> slices, @Nullable PeerFlow flow) {
         if (flow != null && flow.isOverflowing() && isLoneShortMessage(slices)) return Copy.EVERYTHING;
-        boolean wouldAddToQueue =
-                env.load().isCongested() || initPacer.isPeerBusy() || (flow != null && (flow.isBusy() || flow.retries.isHalfSpent()));
+        boolean wouldAddToQueue = env.load().isCongested()
+                || initPacer.isPeerBusy()
+                || (flow != null && (flow.isBusy() || flow.retries.isHalfSpent()));
         if (wouldAddToQueue) return Copy.NOTHING;
         if (isShortFirstContact(slices) && env.load().hasFailedRecently()) return Copy.EVERYTHING;
         return pendingAcks.isWantedTwice() ? Copy.ACK : Copy.NOTHING;

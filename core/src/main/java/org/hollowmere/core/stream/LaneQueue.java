@@ -8,6 +8,7 @@ import java.util.List;
 import org.hollowmere.core.flow.FairQueue;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.client.Lane;
 
 /** The peers that have fragments of one {@link Lane} to send. They take turns (RFC 8290), and it measures their rate. */
 final class LaneQueue {
@@ -31,7 +32,7 @@ final class LaneQueue {
 
     LaneQueue(Timers timers) {
         this.timers = timers;
-        this.peers = new FairQueue<>(timers, Lane.MAX_SHORT_MESSAGE);
+        this.peers = new FairQueue<>(timers, SendScheduler.QUANTUM);
     }
 
     void update(ReadyQueue peer) {
@@ -57,7 +58,8 @@ final class LaneQueue {
 
     /** The tunnels are full, or nothing more can be sent. */
     void endRound() {
-        // They return as new flows, with no debt. In the old order, the first peer would get all that the tunnels allow.
+        // They return as new flows, with no debt. In the old order, the first peer would get all that the tunnels
+        // allow.
         passedOver.sort(Comparator.comparingLong(each -> each.peer.servedAt));
         for (PassedOver each : passedOver) {
             each.peer.putBack(each.stream);
@@ -73,13 +75,12 @@ final class LaneQueue {
     }
 
     boolean isStanding() {
-        return standingSince <= timers.now() - MEASURED_AFTER_MILLIS;
+        // Its last stream may have ended since the last round.
+        return standingSince <= timers.now() - MEASURED_AFTER_MILLIS && peers.next() != null;
     }
 
     /** What it has sent while it always had more. Without a standing queue nothing is known, and this is unlimited. */
     double bytesPerSecond() {
-        if (!isStanding()) return Double.POSITIVE_INFINITY;
-        // A moving average starts at zero.
-        return sent.perSecond(timers.now()) / -StrictMath.expm1((standingSince - timers.now()) / (double) RATE_SPAN_MILLIS);
+        return isStanding() ? sent.perSecond(timers.now(), timers.now() - standingSince) : Double.POSITIVE_INFINITY;
     }
 }

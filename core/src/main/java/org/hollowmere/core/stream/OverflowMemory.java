@@ -19,7 +19,7 @@ final class OverflowMemory {
     static final int MOST_BYTES = BYTES + (8 << 10);
 
     /** Those whose next message is here, the oldest first. */
-    private final LinkedHashSet<ReceiveBuffer> unfinished = new LinkedHashSet<>(2);
+    private final LinkedHashSet<Reassembly> unfinished = new LinkedHashSet<>(2);
 
     private final FairPool<OverflowMemory> pool;
     private final FairPool<OverflowMemory>.Holding used;
@@ -30,20 +30,20 @@ final class OverflowMemory {
     }
 
     /** Whether there is room for a fragment, if necessary after ending streams that came here before {@code asker}. */
-    boolean makeRoom(ReceiveBuffer asker) {
+    boolean makeRoom(Reassembly asker) {
         while (isFull() && !unfinished.isEmpty() && !unfinished.getFirst().equals(asker)) {
             unfinished.removeFirst().evict();
         }
         return !isFull();
     }
 
-    void charge(ReceiveBuffer holder, int bytes) {
+    void charge(Reassembly holder, int bytes) {
         unfinished.add(holder);
         used.set(used.amount() + bytes);
     }
 
     /** Its message is reserved or the application's now, or its stream has ended. */
-    void onFinished(ReceiveBuffer holder) {
+    void onFinished(Reassembly holder) {
         unfinished.remove(holder);
     }
 

@@ -4,30 +4,47 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.flow.RetryBudget;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.client.Lane;
+import org.hollowmere.core.tunnel.client.Tunnel;
+import org.jspecify.annotations.Nullable;
 
 /** What a destination's streams to one address share, as in RFC 3124: their turns, their windows and their retries. */
 final class PeerFlow {
-    /** As much as a gateway can hold. */
-    private static final int FIRST_WINDOW = 128 * CellFormat.MAX_DATAGRAM;
-
-    /** A gateway reserves nothing for one sender, and a crowd's least rates add up. */
-    private static final double LEAST_BYTES_PER_SECOND = 100;
+    /** It starts at what a gateway can hold. A gateway reserves nothing for one sender, and a crowd's least rates add up. */
+    private static final CongestionWindow.Terms AT_A_GATEWAY =
+            new CongestionWindow.Terms(128 * CellFormat.MAX_DATAGRAM, 1_000, 4_000, 25);
 
     /** The lease of a window that has been idle for so long is probably no longer used. */
     private static final long IN_USE_MILLIS = 10_000;
+
+    /** A sender that is acknowledged this often has the gateways to itself, and is late only for its own queue. */
+    private static final long FLOWING_MILLIS = 600;
+
+    /** A round trip and a retry. */
+    private static final long LATE_MILLIS = 2_000;
+
+    /** The overload may be over by then, and a waiting application should get its turn. */
+    private static final long MAX_REST_MILLIS = 20_000;
+
+    /** As long as a lookup may still return it. */
+    private static final long GONE_MILLIS = 24_000;
 
     private static final long OVERFLOW_MEMORY_MILLIS = 10_000;
 
     private static final class Gateway {
         final CongestionWindow window;
         long usedAt;
+        long goneUntil = Long.MIN_VALUE;
+
+        /** The one tunnel whose endpoint has said so. Null once another has too. */
+        Tunnel.@Nullable Outbound onlyWitness;
 
         Gateway(CongestionWindow window) {
             this.window = window;
@@ -45,6 +62,8 @@ final class PeerFlow {
     /** By lease, the last used last. */
     private final LinkedHashMap<Long, Gateway> gateways = new LinkedHashMap<>(2);
 
+    private long arrivedAt = Long.MIN_VALUE;
+    private long restUntil = Long.MIN_VALUE;
     private long overflowedAt = Long.MIN_VALUE;
     private long lookupTurnAt = Long.MIN_VALUE;
     private long foundAt = Long.MIN_VALUE;
@@ -61,21 +80,43 @@ final class PeerFlow {
         return queues.computeIfAbsent(lane, _ -> new ReadyQueue(timers, roundTrips, lane));
     }
 
-    Iterable<ReadyQueue> queues() {
-        return queues.values();
-    }
-
     boolean hasRoomAt(Lease lease) {
         Gateway gateway = gateways.get(lease.id());
         return gateway == null || gateway.window.hasRoom();
+    }
+
+    /** Whether an endpoint has lately said that the lease is no more, and nothing has arrived through it since. */
+    boolean isGone(Lease lease) {
+        Gateway gateway = gateways.get(lease.id());
+        return gateway != null && timers.now() < gateway.goneUntil;
+    }
+
+    /** The same, but one endpoint's word counts only for its own tunnel. */
+    boolean isGoneFor(Tunnel.Outbound tunnel, Lease lease) {
+        Gateway gateway = gateways.get(lease.id());
+        return gateway != null
+                && timers.now() < gateway.goneUntil
+                && (gateway.onlyWitness == null || gateway.onlyWitness.equals(tunnel));
+    }
+
+    void onGone(Tunnel.Outbound witness, Lease lease) {
+        Gateway gateway = gateways.get(lease.id());
+        if (gateway == null) return;
+        gateway.onlyWitness = !isGone(lease) || witness.equals(gateway.onlyWitness) ? witness : null;
+        gateway.goneUntil = timers.now() + GONE_MILLIS;
+    }
+
+    void onArrived(Lease lease) {
+        arrivedAt = timers.now();
+        Gateway gateway = gateways.get(lease.id());
+        if (gateway != null) gateway.goneUntil = Long.MIN_VALUE;
     }
 
     /** The window for what is being sent to this lease. */
     CongestionWindow windowAt(Lease lease) {
         Gateway gateway = gateways.get(lease.id());
         if (gateway == null) {
-            gateway = new Gateway(new CongestionWindow(
-                    timers, FIRST_WINDOW, LEAST_BYTES_PER_SECOND, () -> IN_USE_MILLIS, this::onRoom));
+            gateway = new Gateway(new CongestionWindow(timers, AT_A_GATEWAY, () -> IN_USE_MILLIS, this::onRoom));
         }
         gateway.usedAt = timers.now();
         gateways.putLast(lease.id(), gateway);
@@ -83,14 +124,27 @@ final class PeerFlow {
         return gateway.window;
     }
 
-    /** What its gateways take from us. It is unlimited until all that are in use have reported queues. */
+    /** What its gateways take from us. It is unlimited until all that are in use have reported queues, and 0 during a rest. */
     double bytesPerSecond() {
+        if (timers.now() < restUntil) return 0;
         double sum = 0;
         for (Gateway gateway : gateways.values()) {
-            if (timers.now() - gateway.usedAt > IN_USE_MILLIS) continue;
-            sum += gateway.window.isReduced() ? gateway.window.bytesPerSecond() : Double.POSITIVE_INFINITY;
+            if (timers.now() < gateway.goneUntil) continue;
+            if (gateway.window.isReduced()) sum += gateway.window.bytesPerSecond();
+            else if (timers.now() - gateway.usedAt < IN_USE_MILLIS) return Double.POSITIVE_INFINITY;
         }
         return sum == 0 ? Double.POSITIVE_INFINITY : sum;
+    }
+
+    /**
+     * A gateway has dropped part of a short message that has been on its way so long. In a crowd even one message from each
+     * sender is too much, which no window can help. So the next one waits for twice as long as this is late.
+     */
+    void onTurnedAway(long waitedMillis) {
+        if (timers.now() < arrivedAt + FLOWING_MILLIS) return;
+        restUntil = Math.max(restUntil, timers.now() + Math.min(2 * (waitedMillis - LATE_MILLIS), MAX_REST_MILLIS));
+        // Or all that has waited would be accepted at once.
+        if (timers.now() < restUntil) for (Gateway gateway : gateways.values()) gateway.window.holdUntil(restUntil);
     }
 
     boolean isBusy() {

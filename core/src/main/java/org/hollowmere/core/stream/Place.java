@@ -10,7 +10,7 @@ final class Place {
 
     private final Timers timers;
     private final StreamPlaces places;
-    private final FairPool<StreamConnection>.Holding holding;
+    private final FairPool<Occupant>.Holding holding;
     private final int reserved;
 
     /** Its weight when it was last paid for, or when places were last free. It keeps that room, to grow back into. */
@@ -19,7 +19,7 @@ final class Place {
     private int needed;
     private long usedAt;
 
-    Place(Timers timers, StreamPlaces places, FairPool<StreamConnection>.Holding holding) {
+    Place(Timers timers, StreamPlaces places, FairPool<Occupant>.Holding holding) {
         this.timers = timers;
         this.places = places;
         this.holding = holding;

@@ -59,6 +59,10 @@ final class ProbeTimer {
         return due;
     }
 
+    long silentMillis() {
+        return env.now() - lastHeard;
+    }
+
     long peerGoneAt() {
         return peerGoneAt;
     }
@@ -109,15 +113,17 @@ final class ProbeTimer {
         pushAt = Timers.NEVER;
     }
 
-    /** Schedules sending new reply leases if the stream is active or has none left. Returns whether it did. */
-    boolean onLeasesGone(List<Tunnel.Inbound> gone, boolean noneLeft, boolean awaitsReceipt) {
+    /**
+     * Schedules sending new reply leases if the stream is active, or the peer {@code mayLackAll}. Returns whether it did.
+     */
+    boolean onLeasesGone(List<Tunnel.Inbound> gone, boolean mayLackAll, boolean awaitsReceipt) {
         boolean active = awaitsReceipt || env.now() < activeUntil;
-        if (gone.isEmpty() || !(active || noneLeft)) return false;
+        if (gone.isEmpty() || !(active || mayLackAll)) return false;
         long retiredBy = env.time().now() + RETIREMENT_MILLIS;
         boolean died = gone.stream().anyMatch(tunnel -> tunnel.lease().expiresAt() > retiredBy);
         long delay = active && died
                 ? env.random().nextLong(awaitsReceipt ? 1 : PROMPT_PUSH_MILLIS)
-                : env.random().nextLong(UNHURRIED_PUSH_MILLIS, 2 * UNHURRIED_PUSH_MILLIS);
+                : (died ? 0 : UNHURRIED_PUSH_MILLIS) + env.random().nextLong(UNHURRIED_PUSH_MILLIS);
         pushAt = Math.min(pushAt, env.now() + delay);
         return true;
     }

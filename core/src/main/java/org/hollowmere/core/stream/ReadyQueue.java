@@ -1,10 +1,11 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.flow.FairQueue;
 import java.util.LinkedHashSet;
 import java.util.function.Consumer;
+import org.hollowmere.core.flow.FairQueue;
 import org.hollowmere.core.stream.Sender.Progress;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.client.Lane;
 
 /**
  * The streams that have fragments of one {@link Lane} to send to one peer. They take turns, but the newest may pass a standing queue, which
@@ -18,12 +19,12 @@ final class ReadyQueue {
     /** Between two passes, the others get a turn for each such time that the message at the head has waited. */
     private static final long AGING_MILLIS = 1_000;
 
-/** Its streams may know different leases, so one that finds their windows full does not speak for all. */
-private static final int MAX_MISSES = 8;
+    /** Its streams may know different leases, so one that finds their windows full does not speak for all. */
+    private static final int MAX_MISSES = 8;
 
-final FairQueue.Flow<ReadyQueue> flow = new FairQueue.Flow<>(this);
-final Lane lane;
-long servedAt = Long.MIN_VALUE;
+    final FairQueue.Flow<ReadyQueue> flow = new FairQueue.Flow<>(this);
+    final Lane lane;
+    long servedAt = Long.MIN_VALUE;
 
     private final Timers timers;
     private final StreamRtt roundTrips;
@@ -35,21 +36,24 @@ long servedAt = Long.MIN_VALUE;
     private long queuingSince;
     private long turnsSincePass;
 
-/** How many streams in a row have found no room at the peer. */
-private int misses;
+    /** How many streams in a row have found no room at the peer. */
+    private int misses;
 
     ReadyQueue(Timers timers, StreamRtt roundTrips, Lane lane) {
-this.lane = lane;
+        this.lane = lane;
         this.timers = timers;
         this.roundTrips = roundTrips;
     }
 
-/** Whether one of its streams may be able to send. */
-boolean isReady() { return misses < Math.min(inOrder.size(), MAX_MISSES); }
+    /** Whether one of its streams may be able to send. */
+    boolean isReady() {
+        return misses < Math.min(inOrder.size(), MAX_MISSES);
+    }
 
-/** The peer's windows have room again, or a stream may have other leases. */
-void retry() { misses = 0; }
-
+    /** The peer's windows have room again, or a stream may have other leases. */
+    void retry() {
+        misses = 0;
+    }
 
     /** One that is already queued keeps its position. */
     void add(Sender stream) {
@@ -73,19 +77,26 @@ void retry() { misses = 0; }
         if (mayBePassed() && serveNewest()) return;
         Sender next = inOrder.removeFirst();
         Progress progress = next.sendFragments();
-switch (progress) {
-case SENT -> { turnsSincePass++; newcomers.remove(next); }
-case IDLE -> newcomers.remove(next);
-case NO_ROOM -> passedOver.accept(next);
-case NO_ROOM_AT_PEER -> { misses++; inOrder.add(next); }
-}
+        switch (progress) {
+            case SENT -> {
+                turnsSincePass++;
+                newcomers.remove(next);
+            }
+            case IDLE -> newcomers.remove(next);
+            case NO_ROOM -> passedOver.accept(next);
+            case NO_ROOM_AT_PEER -> {
+                misses++;
+                inOrder.add(next);
+            }
+        }
     }
 
     private boolean mayBePassed() {
         if (newcomers.isEmpty()) return false;
         long waited = timers.now() - inOrder.getFirst().oldestAcceptedAt();
         return turnsSincePass > waited / AGING_MILLIS
-                || timers.now() + roundTrips.timeoutMillis() >= inOrder.getFirst().deadline();
+                || timers.now() + roundTrips.timeoutMillis()
+                        >= inOrder.getFirst().deadline();
     }
 
     /** A pass is an extra turn, so a stream that finds no room keeps both its place and its right to pass. */
@@ -95,7 +106,7 @@ case NO_ROOM_AT_PEER -> { misses++; inOrder.add(next); }
         if (progress == Progress.NO_ROOM || progress == Progress.NO_ROOM_AT_PEER) return false;
         if (progress == Progress.SENT) turnsSincePass = 0;
         newcomers.remove(newest);
-        if (!newest.hasData()) inOrder.remove(newest);
+        if (progress == Progress.SENT && !newest.hasData()) inOrder.remove(newest);
         return true;
     }
 }

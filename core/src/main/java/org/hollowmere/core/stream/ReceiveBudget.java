@@ -33,7 +33,7 @@ final class ReceiveBudget {
     /** To be evicted merely for another stream's out-of-order message, a stream must have been behind for this long. */
     private static final long FAR_BEHIND_MILLIS = 12_000;
 
-    private final MemoryBudget<ReceiveBuffer> memory;
+    private final MemoryBudget<Reassembly> memory;
     private final OverflowMemory overflow;
     private final RateMeter finished = new RateMeter(10_000);
     private final RateMeter unusedReservations = new RateMeter(10_000);
@@ -52,7 +52,7 @@ final class ReceiveBudget {
      * For the messages that a buffer cannot hand over yet. The others are the application's, and count only against
      * this destination, so that an application that has stopped reading holds up no other.
      */
-    FairPool<ReceiveBuffer>.Holding holding(Address peer, ReceiveBuffer buffer) {
+    FairPool<Reassembly>.Holding holding(Address peer, Reassembly buffer) {
         return memory.holding(peer, buffer);
     }
 
@@ -82,7 +82,7 @@ final class ReceiveBudget {
      * Whether less than {@code level} is in use, if necessary after reclaiming memory from streams other than {@code
      * asker}.
      */
-    boolean makeRoom(int level, ReceiveBuffer asker, long now) {
+    boolean makeRoom(int level, Reassembly asker, long now) {
         if (!memory.hasRoom(level) && now >= nextSweep.getOrDefault(level, now)) sweep(level, asker, now);
         return memory.hasRoom(level);
     }
@@ -96,15 +96,15 @@ final class ReceiveBudget {
         if (unusedReservations.recentTotal(now) >= MAX_UNUSED_BYTES) distrustUntil = now + DISTRUST_MILLIS;
     }
 
-    private void sweep(int level, ReceiveBuffer asker, long now) {
+    private void sweep(int level, Reassembly asker, long now) {
         nextSweep.put(level, now + SWEEP_EVERY_MILLIS);
-        List<ReceiveBuffer> slowestFirst = memory.overdue(level).stream()
+        List<Reassembly> slowestFirst = memory.overdue(level).stream()
                 .filter(receiveBuffer -> !receiveBuffer.equals(asker))
                 .toList();
-        for (ReceiveBuffer receiveBuffer : slowestFirst) receiveBuffer.forfeitReservations(now);
+        for (Reassembly receiveBuffer : slowestFirst) receiveBuffer.forfeitReservations(now);
         if (memory.hasRoom(level)) return;
         long behindSince = level == MemoryBudget.BASE_LIMIT ? now - FAR_BEHIND_MILLIS : now;
-        for (ReceiveBuffer receiveBuffer : slowestFirst) {
+        for (Reassembly receiveBuffer : slowestFirst) {
             if (memory.hasRoom(level - MessageFrame.MAX_SIZE)) return;
             if (receiveBuffer.behindAt() <= behindSince) receiveBuffer.evict();
         }

@@ -51,7 +51,6 @@ final class Route {
         return tunnel.equals(other);
     }
 
-
     /** Whether its gateway or a hop of its tunnel has recently reported a queue. */
     boolean isCongested(long now) {
         return gatewayDelay(now) > 0 || tunnel.queueDelayMillis() > 0;

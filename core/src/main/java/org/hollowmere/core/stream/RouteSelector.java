@@ -1,13 +1,14 @@
 package org.hollowmere.core.stream;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.PathConflicts;
 import org.hollowmere.core.tunnel.client.RouteRequest;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -35,14 +36,24 @@ final class RouteSelector {
      */
     private static final int FAILING_TUNNEL_PENALTY = 4;
 
+    /** What another stream has learnt counts as much as a strike of its own. */
+    private static final int GONE_PENALTY = 2;
+
     private static final int SILENT_GATEWAY_PENALTY = 1000;
     private static final int STALLED_TUNNEL_PENALTY = 2000;
 
     /** What a datagram needs of its route. */
     enum Need {
+        /** It has fragments. */
         WINDOW_AND_ROOM,
+        /** It has none, but asks for an ACK. */
+        PROBE,
         ROOM,
-        NOTHING
+        NOTHING;
+
+        boolean hasWindow() {
+            return this == WINDOW_AND_ROOM || this == PROBE;
+        }
     }
 
     /** Why there was no route. */
@@ -58,7 +69,8 @@ final class RouteSelector {
     private final SendBuffer sendBuffer;
     private final List<Route> used = new ArrayList<>(2);
     private final PathConflicts conflicts;
-private final Predicate<Lease> hasRoomAtPeer;
+    private final Supplier<Lane> lane;
+    private final Supplier<PeerFlow> peer;
     private List<Lease> leases = List.of();
     /** The rest of a large lease set, kept until a route works: the floodfills may not be there to be asked again. */
     private List<Lease> spares = List.of();
@@ -67,8 +79,15 @@ private final Predicate<Lease> hasRoomAtPeer;
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
 
-    RouteSelector(StreamEnvironment env, ReplyLeases replyLeases, SendBuffer sendBuffer, PathConflicts conflicts, Predicate<Lease> hasRoomAtPeer) {
-this.hasRoomAtPeer = hasRoomAtPeer;
+    RouteSelector(
+            StreamEnvironment env,
+            ReplyLeases replyLeases,
+            SendBuffer sendBuffer,
+            PathConflicts conflicts,
+            Supplier<Lane> lane,
+            Supplier<PeerFlow> peer) {
+        this.lane = lane;
+        this.peer = peer;
         this.conflicts = conflicts;
         this.sendBuffer = sendBuffer;
         this.env = env;
@@ -173,7 +192,6 @@ this.hasRoomAtPeer = hasRoomAtPeer;
         return best(need, hedge);
     }
 
-
     /** Until those messages are delivered, their other copies and retries must not conflict with this route. */
     void onFragmentsSent(Route route) {
         assert conflicts.permits(route.tunnel, route.gateway()) : "promise 2";
@@ -202,10 +220,13 @@ this.hasRoomAtPeer = hasRoomAtPeer;
             for (int t = 0; t < tunnels.size(); t++) {
                 Tunnel.Outbound tunnel = tunnels.get(t);
                 if (!isAllowed(tunnel, gateway, need)) continue;
+                // Among queues, what little can be sent is better spent on a lookup.
+                if (need.hasWindow() && env.load().wasCongested() && peer.get().isGoneFor(tunnel, lease)) continue;
                 if (hedge != null && PathConflicts.conflict(hedge.tunnel, hedge.gateway(), tunnel, gateway)) continue;
                 if (hedge != null && hedge.uses(tunnel) && hedge.gateway().id().equals(gateway.id())) continue;
                 // Wait for a healthy route that is merely full, rather than use one with a higher penalty.
-                int penalty = penalty(tunnel, lease);
+                int penalty =
+                        penalty(tunnel, lease) + (need.hasWindow() && peer.get().isGone(lease) ? GONE_PENALTY : 0);
                 if (penalty > leastPenalty) continue;
                 if (penalty < leastPenalty) {
                     leastPenalty = penalty;
@@ -213,7 +234,7 @@ this.hasRoomAtPeer = hasRoomAtPeer;
                     bestTunnel = null;
                     obstacle = Obstacle.WINDOW;
                 }
-                if (need == Need.WINDOW_AND_ROOM && !hasRoomAtPeer.test(lease)) continue;
+                if (need.hasWindow() && !peer.get().hasRoomAt(lease)) continue;
                 if (!hasRoom(tunnel, need)) {
                     obstacle = Obstacle.ROOM;
                     continue;
@@ -221,7 +242,6 @@ this.hasRoomAtPeer = hasRoomAtPeer;
                 int cost = l
                         + t
                         + (clashes > 0 ? NARROWS_OFFER : 0)
-                        
                         + sharing(tunnel, lease, hedge)
                         + congestion(tunnel, lease);
                 if (cost < bestCost) {
@@ -295,7 +315,7 @@ this.hasRoomAtPeer = hasRoomAtPeer;
     private boolean isReady(Route route, Need need) {
         return isHealthy(route)
                 && !isBackedOff(route.lease)
-                && (need != Need.WINDOW_AND_ROOM || hasRoomAtPeer.test(route.lease))
+                && (!need.hasWindow() || peer.get().hasRoomAt(route.lease))
                 && hasRoom(route.tunnel, need)
                 && !replyLeases.hasInnerHop(route.gateway())
                 && !replyLeases.isAllGone()
@@ -303,16 +323,18 @@ this.hasRoomAtPeer = hasRoomAtPeer;
     }
 
     /**
-     * Only datagrams with fragments, which are those that need a window, can conflict with a message's earlier routes.
+     * Only datagrams with fragments can conflict with a message's earlier routes.
      */
     private boolean isAllowed(Tunnel.Outbound tunnel, Contact gateway, Need need) {
         if (env.tunnels().couldUnmask(gateway)) return false;
         return need == Need.WINDOW_AND_ROOM ? conflicts.permits(tunnel, gateway) : !tunnel.hasInnerHop(gateway);
     }
 
-private static boolean hasRoom(Tunnel.Outbound tunnel, Need need) {
-return need == Need.NOTHING || (tunnel.hasRoom() && (need == Need.ROOM || tunnel.window().hasRoom()));
-}
+    private boolean hasRoom(Tunnel.Outbound tunnel, Need need) {
+        return need == Need.NOTHING
+                || (tunnel.hasRoom()
+                        && (!need.hasWindow() || tunnel.window(lane.get()).hasRoom()));
+    }
 
     private boolean isClearOfUsedGateways(Tunnel tunnel) {
         return used.stream().noneMatch(route -> isRecent(route) && tunnel.hasInnerHop(route.gateway()));
@@ -343,7 +365,6 @@ return need == Need.NOTHING || (tunnel.hasRoom() && (need == Need.ROOM || tunnel
         }
         return penalty;
     }
-
 
     private int sharing(Tunnel.Outbound tunnel, Lease lease, @Nullable Route hedge) {
         int cost = 0;

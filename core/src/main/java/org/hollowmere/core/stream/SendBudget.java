@@ -19,20 +19,20 @@ final class SendBudget {
     private static final long ROOM_CHECK_MILLIS = 50;
     private static final int MAX_PASSED_OVER = 64;
 
-    private final MemoryBudget<StreamConnection> memory;
+    private final MemoryBudget<Occupant> memory;
 
     /** They wait apart, so that they never queue behind the many streams of one peer. */
-    private final LinkedHashSet<StreamConnection> lightWaiting = new LinkedHashSet<>(2);
+    private final LinkedHashSet<Occupant> lightWaiting = new LinkedHashSet<>(2);
 
-    private final LinkedHashSet<StreamConnection> othersWaiting = new LinkedHashSet<>(2);
+    private final LinkedHashSet<Occupant> othersWaiting = new LinkedHashSet<>(2);
     private final Timer roomCheck;
 
-    SendBudget(Timers timers, FairPool<StreamConnection> pool) {
+    SendBudget(Timers timers, FairPool<Occupant> pool) {
         this.memory = new MemoryBudget<>(pool);
         this.roomCheck = timers.timer(this::offerRoom);
     }
 
-    MemoryBudget<StreamConnection> memory() {
+    MemoryBudget<Occupant> memory() {
         return memory;
     }
 
@@ -40,14 +40,12 @@ final class SendBudget {
         return memory.heldBy(peer) < LIGHT_PEER_BYTES;
     }
 
-
-
-    void await(StreamConnection stream) {
+    void await(Occupant stream) {
         (stream.sendLimit() == MemoryBudget.HIGHEST_LIMIT ? lightWaiting : othersWaiting).add(stream);
         if (!roomCheck.isSet()) roomCheck.after(ROOM_CHECK_MILLIS);
     }
 
-    void onEnded(StreamConnection stream) {
+    void onEnded(Occupant stream) {
         lightWaiting.remove(stream);
         othersWaiting.remove(stream);
     }
@@ -61,17 +59,17 @@ final class SendBudget {
     private void evictSlowest() {
         // Below the limit by more than one message, so that a queue of short ones does not need a turn for each.
         int target = MemoryBudget.HIGHEST_LIMIT - MessageFrame.MAX_SIZE;
-        for (StreamConnection stream : memory.overdue(MemoryBudget.HIGHEST_LIMIT)) {
+        for (Occupant stream : memory.overdue(MemoryBudget.HIGHEST_LIMIT)) {
             if (memory.hasRoom(target)) return;
             if (!stream.waitsForOurTunnels()) stream.abort(Reason.PEER_FULL);
         }
     }
 
     /** A stream that still has no room is added again at the back of a queue. */
-    private void offerRoom(SequencedSet<StreamConnection> waiting) {
+    private void offerRoom(SequencedSet<Occupant> waiting) {
         int passedOver = 0;
         for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && passedOver < MAX_PASSED_OVER; left--) {
-            StreamConnection stream = waiting.removeFirst();
+            Occupant stream = waiting.removeFirst();
             if (!memory.hasRoom(stream.sendLimit())) passedOver++;
             stream.offerRoom();
         }

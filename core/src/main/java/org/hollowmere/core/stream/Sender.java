@@ -23,6 +23,9 @@ interface Sender {
     /** Sends one datagram of fragments, with any hedged copy, session init and reply leases. */
     Progress sendFragments();
 
+    /** Sends its first datagram or its probe, unless that has gone in its ordinary turn. */
+    Progress sendUrgent();
+
     boolean hasData();
 
     /** Whether anything has been sent or received on its session. */

@@ -14,14 +14,14 @@ public final class StreamMemory {
     /** Two full destinations must leave the pool uncrowded, or filling one would show at the other. */
     static final double UNDER_HALF = 15 / 32.0;
 
-    final FairPool<StreamConnection> open;
+    final FairPool<Occupant> open;
 
     /** The part of {@link #open} that streams have grown by without paying. */
     final SharedBuffer overdrafts;
 
-    final FairPool<StreamConnection> lingering;
-    final FairPool<StreamConnection> sending;
-    final FairPool<ReceiveBuffer> receiving;
+    final FairPool<Occupant> lingering;
+    final FairPool<Occupant> sending;
+    final FairPool<Reassembly> receiving;
     final FairPool<OverflowMemory> overflow;
     final SharedBuffer handshakes;
 

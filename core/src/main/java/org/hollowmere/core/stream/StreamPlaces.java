@@ -31,17 +31,16 @@ sealed class StreamPlaces permits AcceptedPlaces {
     private static final double AFTER_SHRINKING = 127 / 128.0;
 
     private final Timers timers;
-    private final FairPool<StreamConnection>.Group group;
+    private final FairPool<Occupant>.Group group;
     private final long limit;
     private final SharedBuffer overdrafts;
     private final SharedBuffer.Account ownOverdrafts;
-    private final Consumer<StreamConnection> evict;
+    private final Consumer<Occupant> evict;
     private final Timer reclaiming;
     private final Timer givingWay;
 
     /** {@code evict} must release the stream's place. The stream may be another destination's. */
-    StreamPlaces(
-            Timers timers, FairPool<StreamConnection> pool, SharedBuffer overdrafts, Consumer<StreamConnection> evict) {
+    StreamPlaces(Timers timers, FairPool<Occupant> pool, SharedBuffer overdrafts, Consumer<Occupant> evict) {
         this.timers = timers;
         this.group = pool.group();
         this.limit = pool.groupLimit();
@@ -52,7 +51,7 @@ sealed class StreamPlaces permits AcceptedPlaces {
         this.givingWay = timers.timer(this::giveWay);
     }
 
-    Place placeFor(StreamConnection stream) {
+    Place placeFor(Occupant stream) {
         return new Place(timers, this, group.holding(stream.peer(), stream));
     }
 
@@ -78,7 +77,7 @@ sealed class StreamPlaces permits AcceptedPlaces {
 
     /** Returns false if no group of the pool holds clearly more than this one. */
     boolean askLargerGroup() {
-        FairPool<StreamConnection>.Group largest = group.pool().largest();
+        FairPool<Occupant>.Group largest = group.pool().largest();
         if (largest == null || CROWDED * largest.held() <= group.held()) return false;
         largest.anyHolder().place().places().onWanted();
         return true;
@@ -93,11 +92,11 @@ sealed class StreamPlaces permits AcceptedPlaces {
     }
 
     /** The idlest first. It sorts them all. */
-    List<StreamConnection> ranked() {
+    List<Occupant> ranked() {
         return group.overdue();
     }
 
-    List<StreamConnection> inOrderOfEviction(List<StreamConnection> ranked) {
+    List<Occupant> inOrderOfEviction(List<Occupant> ranked) {
         return ranked;
     }
 
@@ -131,15 +130,14 @@ sealed class StreamPlaces permits AcceptedPlaces {
     }
 
     /** Frees a batch, since ranking all streams is costly. */
-    private void reclaim(
-            DoublePredicate isOver, Supplier<List<StreamConnection>> all, Supplier<List<StreamConnection>> ranked) {
+    private void reclaim(DoublePredicate isOver, Supplier<List<Occupant>> all, Supplier<List<Occupant>> ranked) {
         if (!isOver.test(1)) return;
-        all.get().forEach(StreamConnection::shrink);
+        all.get().forEach(Occupant::shrink);
         if (isOver.test(AFTER_SHRINKING)) evictWhile(isOver, FULL, inOrderOfEviction(ranked.get()));
     }
 
-    private void evictWhile(DoublePredicate isOver, double fraction, List<StreamConnection> inOrder) {
-        for (Iterator<StreamConnection> next = inOrder.iterator(); next.hasNext() && isOver.test(fraction); ) {
+    private void evictWhile(DoublePredicate isOver, double fraction, List<Occupant> inOrder) {
+        for (Iterator<Occupant> next = inOrder.iterator(); next.hasNext() && isOver.test(fraction); ) {
             evict.accept(next.next());
         }
     }

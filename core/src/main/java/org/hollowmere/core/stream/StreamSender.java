@@ -1,9 +1,9 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.flow.CongestionWindow;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.stream.Cloves.Ask;
@@ -14,6 +14,7 @@ import org.hollowmere.core.stream.SendBuffer.Slice;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
+import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.PathConflicts;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ final class StreamSender implements Sender {
     private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
     private static final long MIN_BACKOFF_MILLIS = 250;
 
+    /** A transfer with less time left than this goes in the window of conversations. */
+    private static final long GIVE_WAY_UNTIL_MILLIS_LEFT = 25_000;
 
     /** The 45 s of promise 4, and time to make up for a miss. */
     private static final long JUST_STARTED_MILLIS = 60_000;
@@ -54,6 +57,11 @@ final class StreamSender implements Sender {
 
         Address peer();
 
+        /** That of its next fragment. */
+        Lane lane();
+
+        /** Whether it was admitted because the application keeps asking for this peer. */
+        boolean hadTurn();
     }
 
     private final StreamEnvironment env;
@@ -72,15 +80,17 @@ final class StreamSender implements Sender {
     private final HedgingPolicy hedging;
     private final LeaseRefresh refresh = new LeaseRefresh();
 
+    /** Kept only while it has messages, since an idle stream should be small. */
+    private @Nullable PeerFlow flow;
 
-/** Kept only while it has messages, since an idle stream should be small. */
-private @Nullable PeerFlow flow;
+    /** Where it waits for its turn, or last did. */
+    private @Nullable ReadyQueue queue;
 
-/** Where it waits for its turn, or last did. */
-private @Nullable ReadyQueue queue;
+    /** Whether its last turn found no route for a reason that is the peer's. */
+    private boolean heldByPeer;
 
-/** Whether its last turn found no route for a reason that is the peer's. */
-private boolean heldByPeer;
+    /** That of the fragments being sent. */
+    private Lane lane = Lane.CONVERSATIONS;
 
     /** The counter of the datagram that brought the peer's newest reply leases. */
     private int replyLeasesCounter = -1;
@@ -109,7 +119,7 @@ private boolean heldByPeer;
         this.sendBuffer = sendBuffer;
         this.pendingAcks = new PendingAcks(session.received(), receiveBuffer);
         this.replyLeases = new ReplyLeases(env);
-        this.routes = new RouteSelector(env, replyLeases, sendBuffer, conflicts, lease -> flow().hasRoomAt(lease));
+        this.routes = new RouteSelector(env, replyLeases, sendBuffer, conflicts, () -> lane, this::flow);
         this.lossDetector = new LossDetector(env, scheduler.roundTrips(), sendBuffer, routes, this::flow);
         this.probeTimer = new ProbeTimer(env);
         this.initPacer = new SessionInitPacer(env);
@@ -121,7 +131,8 @@ private boolean heldByPeer;
         return session;
     }
 
-@Override public Address peer() {
+    @Override
+    public Address peer() {
         return owner.peer();
     }
 
@@ -130,13 +141,20 @@ private boolean heldByPeer;
         return ROUTE_WEIGHT * routes.count() + RECORD_WEIGHT * lossDetector.spareEntries();
     }
 
-/** Whether it could send fragments now, if our own tunnels had room. */
-boolean competesForTunnels() { return hasData() && !heldByPeer; }
+    /** Whether it could send fragments now, if our own tunnels had room. */
+    boolean competesForTunnels() {
+        return hasData() && !heldByPeer;
+    }
 
-/** The same, and the peer has missed none. */
-boolean waitsForOurTunnels() { return competesForTunnels() && lossDetector.timeouts() == 0; }
+    /** The same, and the peer has missed none. */
+    boolean waitsForOurTunnels() {
+        return competesForTunnels() && lossDetector.timeouts() == 0;
+    }
 
-@Override public long deadline() { return sendBuffer.nextDeadline(); }
+    @Override
+    public long deadline() {
+        return sendBuffer.nextDeadline();
+    }
 
     /** Fetched on first use, since a stream that only sends ACKs needs none. */
     private PeerFlow flow() {
@@ -144,15 +162,18 @@ boolean waitsForOurTunnels() { return competesForTunnels() && lossDetector.timeo
         return flow;
     }
 
-@Override public boolean mayBeKnownToPeer() {
+    @Override
+    public boolean mayBeKnownToPeer() {
         return session.counter() > 0 || session.isEstablished();
     }
 
-@Override public boolean hasData() {
+    @Override
+    public boolean hasData() {
         return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
     }
 
-@Override public long oldestAcceptedAt() {
+    @Override
+    public long oldestAcceptedAt() {
         return sendBuffer.oldestAcceptedAt();
     }
 
@@ -165,8 +186,10 @@ boolean waitsForOurTunnels() { return competesForTunnels() && lossDetector.timeo
         return Math.min(probeTimer.peerGoneAt(), initPacer.refusedAt());
     }
 
-/** Whether its first message waits for a busy peer to admit it. Any more would probably fail with it. */
-boolean awaitsAdmission() { return !session.isEstablished() && initPacer.isPeerBusy() && !sendBuffer.isEmpty(); }
+    /** Whether its first message waits for a busy peer to admit it. Any more would probably fail with it. */
+    boolean awaitsAdmission() {
+        return !session.isEstablished() && initPacer.isPeerBusy() && !sendBuffer.isEmpty();
+    }
 
     boolean isBarred() {
         return initPacer.isBarred();
@@ -261,12 +284,16 @@ boolean awaitsAdmission() { return !session.isEstablished() && initPacer.isPeerB
         pendingAcks.oweBy(env.now());
     }
 
-@Override public void onNack(long target, Nack nack, long waitMillis) {
+    @Override
+    public void onNack(long target, Nack nack, long waitMillis) {
         if (end != null) return;
         for (Route route : routes.to(target, env.now() - SendScheduler.NACK_MILLIS)) {
             switch (nack) {
                 case DELAYED, BUSY -> onQueueAtGateway(route, nack == Nack.BUSY, waitMillis);
-                case UNKNOWN, UNREACHABLE -> onDeadLease(route);
+                case UNKNOWN, UNREACHABLE -> {
+                    if (route.inFlight > 0) flow().onGone(route.tunnel, route.lease);
+                    onDeadLease(route);
+                }
                 case STALLED -> {
                     if (!env.load().isCongested()) onDeadLease(route);
                 }
@@ -281,15 +308,21 @@ boolean awaitsAdmission() { return !session.isEstablished() && initPacer.isPeerB
      */
     private void onQueueAtGateway(Route route, boolean busy, long waitMillis) {
         route.onQueueAtGateway(waitMillis, env.now());
-if (busy) route.busyAt = env.now();
-if (route.inFlight == 0) return;
-CongestionWindow window = flow().windowAt(route.lease);
-if (!busy) { window.onQueue(waitMillis, route.tunnel.roundTripMillis()); return; }
-window.onDropped();
-if (session.isEstablished()) {
-if (lossDetector.awaited() > 2 * HedgingPolicy.FEW_DATAGRAMS) flow().onOverflow();
-return;
-}
+        if (busy) route.busyAt = env.now();
+        if (route.inFlight == 0) return;
+        CongestionWindow window = flow().windowAt(route.lease);
+        if (!busy) {
+            window.onQueue(waitMillis, route.tunnel.roundTripMillis());
+            return;
+        }
+        if (lane == Lane.CONVERSATIONS) flow().onTurnedAway(sendBuffer.longestInTransitMillis());
+        if (session.isEstablished()) {
+            window.onDropped();
+            if (lossDetector.awaited() > 2 * HedgingPolicy.FEW_DATAGRAMS) flow().onOverflow();
+            return;
+        }
+        // It is sent all at once, so a smaller window would only leave it fewer tries.
+        window.shrinkTo(Admission.OPENING_BYTES);
         if (!env.load().isCongested()) refresh.request();
         routes.onTurnedAway(route);
         writer.repeatHandshakeIf(lossDetector.giveUpOn(route::equals));
@@ -299,7 +332,9 @@ return;
     private void onDeadLease(Route route) {
         long backoff = MIN_BACKOFF_MILLIS << route.strikes(env.now());
         route.backOff(env.now(), env.random().nextLong(backoff, 2 * backoff));
-        if (lossDetector.takeBackAnswer(route::equals)) oweReceipt();
+        // A peer that has been silent for longer will ask again, or has gone.
+        if (lossDetector.takeBackAnswer(route::equals) && probeTimer.silentMillis() < SendScheduler.NACK_MILLIS)
+            oweReceipt();
         lossDetector.giveUpOn(route::equals);
         if (route.strikes(env.now()) > 1 || routes.choose(Need.ROOM, null) == null) refresh.request();
         writer.repeatHandshakeIf(true);
@@ -316,7 +351,9 @@ return;
             lost = true;
         }
         writer.repeatHandshakeIf(lost);
-        boolean pushing = probeTimer.onLeasesGone(replyLeases.gone(), replyLeases.isAllGone(), !sendBuffer.isEmpty());
+        // A responder cannot look us up, and may be ignoring the leases that are left.
+        boolean pushing = probeTimer.onLeasesGone(
+                replyLeases.gone(), !responder || replyLeases.isAllGone(), !sendBuffer.isEmpty());
         return lost || pushing || retryAt != Timers.NEVER;
     }
 
@@ -339,9 +376,9 @@ return;
                 !lossDetector.isAwaiting() && (!sendBuffer.hasFragment() || (fragmentsStranded && mayBeKnownToPeer()));
         probeTimer.onTimeout(quiet, !sendBuffer.isEmpty(), lossDetector.timeoutMillis());
         if (isAnswerDue()) scheduler.requestAnswer(this);
-if (hasData()) enqueue();
-else if (sendBuffer.isEmpty()) leaveQueue();
-if (env.load().isCongested() && peerJustStarted && !mayBeKnownToPeer() && hasData()) scheduler.requestUrgently(this);
+        if (hasData() || isProbeDue()) enqueue();
+        else if (sendBuffer.isEmpty()) leaveQueue();
+        if (isUrgent()) scheduler.requestUrgently(this);
     }
 
     long nextTimeout() {
@@ -350,7 +387,8 @@ if (env.load().isCongested() && peerJustStarted && !mayBeKnownToPeer() && hasDat
         return Math.min(nextTimeout, lossDetector.checkAt());
     }
 
-@Override public Progress sendAnswer() {
+    @Override
+    public Progress sendAnswer() {
         if (end != null) {
             if (routes.choose(Need.ROOM, null) == null && routes.obstacle() == RouteSelector.Obstacle.ROOM) {
                 return Progress.NO_ROOM;
@@ -360,7 +398,7 @@ if (env.load().isCongested() && peerJustStarted && !mayBeKnownToPeer() && hasDat
             return Progress.SENT;
         }
         if (!isAnswerDue()) return Progress.IDLE;
-        boolean rides = sendFragments() == Progress.SENT;
+        boolean rides = hasData() && sendFragments() == Progress.SENT;
         if (rides && !isAnswerDue()) return Progress.SENT;
         Route route = routes.choose(Need.ROOM, null);
         if (route == null) return onNoRoute();
@@ -369,29 +407,51 @@ if (env.load().isCongested() && peerJustStarted && !mayBeKnownToPeer() && hasDat
         return Progress.SENT;
     }
 
+    @Override
+    public Progress sendFragments() {
+        if (!hasData()) return sendProbe();
+        if (queue != null && queue.lane != owner.lane()) {
+            enqueue();
+            return Progress.IDLE;
+        }
+        lane = env.now() >= sendBuffer.nextDeadline() - GIVE_WAY_UNTIL_MILLIS_LEFT ? Lane.CONVERSATIONS : owner.lane();
+        Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
+        heldByPeer = route == null && routes.obstacle() != RouteSelector.Obstacle.ROOM;
+        fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
+        if (fragmentsStranded) routes.requestTunnelIfRuledOut();
+        if (route == null) return fragmentsStranded && isProbeDue() ? sendProbe() : onNoRoute();
+        if (flow().isGone(route.lease) && refresh.request()) owner.wake();
+        writer.repeatHandshakeIf(routes.prepare(route));
+        Ack ack = pendingAcks.current(env.now());
+        int room = GarlicSession.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
+        send(route, ack, sendBuffer.take(room), Need.ROOM);
+        if (hasData()) enqueue();
+        owner.rearm();
+        return Progress.SENT;
+    }
 
-@Override public Progress sendFragments() {
-if (!hasData()) return Progress.IDLE;
-Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
-heldByPeer = route == null && routes.obstacle() != RouteSelector.Obstacle.ROOM;
-fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
-if (fragmentsStranded) routes.requestTunnelIfRuledOut();
-if (route == null) return onNoRoute();
-writer.repeatHandshakeIf(routes.prepare(route));
-Ack ack = pendingAcks.current(env.now());
-int room = GarlicSession.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
-send(route, ack, sendBuffer.take(room), Need.ROOM);
-if (hasData()) enqueue();
-owner.rearm();
-return Progress.SENT;
-}
+    @Override
+    public Progress sendUrgent() {
+        return isUrgent() ? sendFragments() : Progress.IDLE;
+    }
+
+    private Progress sendProbe() {
+        if (!isProbeDue()) return Progress.IDLE;
+        lane = Lane.CONVERSATIONS;
+        Route route = routes.choose(Need.PROBE, null);
+        if (route == null) return onNoRoute();
+        send(route, pendingAcks.current(env.now()), List.of(), Need.ROOM);
+        if (fragmentsStranded) onNoRoute(RouteSelector.Obstacle.NO_LEASE);
+        owner.rearm();
+        return Progress.SENT;
+    }
 
     /** From now on, it sends nothing but END. */
     void stop(End last) {
         end = last;
         lossDetector.clear();
         scheduler.remove(this);
-leaveQueue();
+        leaveQueue();
     }
 
     /** Queues the END like an ACK, since the peer decides how often it is asked for. */
@@ -404,7 +464,7 @@ leaveQueue();
     /** Called before the session is erased. The scheduler may refer to this for a while yet, so it is made small. */
     void forget() {
         scheduler.remove(this);
-leaveQueue();
+        leaveQueue();
         lossDetector.clear();
         routes.clear();
     }
@@ -428,32 +488,49 @@ leaveQueue();
         if (route != null) send(route, pendingAcks.current(env.now()), List.of(), Need.NOTHING);
     }
 
-private void enqueue() {
-ReadyQueue next = flow().queue(sendBuffer.lane());
-if (queue != null && !queue.equals(next)) scheduler.withdraw(this, queue);
-queue = next;
-scheduler.request(this, next);
-}
+    private void enqueue() {
+        ReadyQueue next = flow().queue(owner.lane());
+        if (queue != null && !queue.equals(next)) scheduler.withdraw(this, queue);
+        queue = next;
+        scheduler.request(this, next);
+    }
 
-private void leaveQueue() {
-if (queue != null) scheduler.withdraw(this, queue);
-queue = null;
-flow = null;
-}
+    private void leaveQueue() {
+        if (queue != null) scheduler.withdraw(this, queue);
+        queue = null;
+        flow = null;
+    }
 
+    /** Whether a restart of its peer may be found out by what it has to send, while there are queues. */
+    private boolean isUrgent() {
+        if (!hasData())
+            return isProbeDue() && !sendBuffer.isEmpty() && env.load().isCongested();
+        return !mayBeKnownToPeer()
+                && (peerJustStarted || owner.hadTurn())
+                && env.load().isCongested();
+    }
 
     private boolean isAnswerDue() {
-        return env.now() >= pendingAcks.dueAt()
-                || writer.owesRenewal()
-                || (probeTimer.isDue() && !initPacer.isBarred());
+        return env.now() >= pendingAcks.dueAt() || writer.owesRenewal();
+    }
+
+    private boolean isProbeDue() {
+        return probeTimer.isDue() && !initPacer.isBarred();
     }
 
     private Progress onNoRoute() {
-        switch (routes.obstacle()) {
+        return onNoRoute(routes.obstacle());
+    }
+
+    private Progress onNoRoute(RouteSelector.Obstacle obstacle) {
+        switch (obstacle) {
             case ROOM -> {
                 return Progress.NO_ROOM;
             }
-            case WINDOW -> { owner.rearm(); return Progress.NO_ROOM_AT_PEER; }
+            case WINDOW -> {
+                owner.rearm();
+                return Progress.NO_ROOM_AT_PEER;
+            }
             case BACKOFF -> {
                 long lookupAt = refresh.dueWhileStuckAt(sendBuffer.oldestAcceptedAt());
                 retryAt = env.sooner(routes.backoffEndsAt(), lookupAt);
@@ -477,7 +554,7 @@ flow = null;
         if (refresh.isUnanswered() && routes.takeSpare()) owner.wake();
     }
 
-private void send(Route route, @Nullable Ack ack, List<Slice> slices, Need hedgeNeeds) {
+    private void send(Route route, @Nullable Ack ack, List<Slice> slices, Need hedgeNeeds) {
         writer.repeatHandshakeIf(routes.prepare(route));
         boolean asks = end == null && (probeTimer.isDue() || !slices.isEmpty());
         Copy copy = hedging.copyOf(slices, flow);
@@ -513,8 +590,8 @@ private void send(Route route, @Nullable Ack ack, List<Slice> slices, Need hedge
             route.tunnel.send(route.lease, datagram.bytes(), datagram.tag());
         }
         scheduler.onSent(this, route.nackTarget, bytes);
-if (slices.isEmpty()) return;
-lossDetector.chargeWindows(bytes);
-if (queue != null) scheduler.charge(queue, bytes);
+        if (slices.isEmpty() && ask == null) return;
+        lossDetector.chargeWindows(lane, bytes);
+        if (queue != null) scheduler.charge(queue, bytes);
     }
 }

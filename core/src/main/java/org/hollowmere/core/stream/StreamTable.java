@@ -31,11 +31,10 @@ final class StreamTable {
     StreamTable(StreamEnvironment env, StreamMemory memory) {
         Timers timers = env.timers();
         this.lastFound = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
-        this.acceptedPlaces = new AcceptedPlaces(env, memory);
+        this.acceptedPlaces = new AcceptedPlaces(timers, env.random(), memory);
         this.connectedPlaces =
                 new StreamPlaces(timers, memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
-        this.lingeringPlaces =
-                new StreamPlaces(timers, memory.lingering, new SharedBuffer(0), StreamConnection::forget);
+        this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, new SharedBuffer(0), Occupant::forget);
     }
 
     boolean isFilling() {

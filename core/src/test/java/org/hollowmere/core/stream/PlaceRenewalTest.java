@@ -143,7 +143,7 @@ class PlaceRenewalTest {
     void norIfTheFloodHasPaidForItsGrowth() {
         Stream conversation = converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
-        List<StreamConnection> streams = bob.memory.open.holders();
+        List<Occupant> streams = bob.memory.open.holders();
         bob.mute = true;
         for (int i = 1; i < 100; i++) {
             Member member = flood.remove();
@@ -160,7 +160,7 @@ class PlaceRenewalTest {
     void roomThatIsPaidForIsNotSoldAgainWhenItsStreamShrinks() {
         converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
-        Place place = ((StreamConnection) bob.app().accepted.getFirst()).place();
+        Place place = ((Occupant) bob.app().accepted.getFirst()).place();
         place.weigh(14_000);
         place.onPaid();
         place.weigh(3_000);

@@ -8,7 +8,6 @@ import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bob answers on a stream that Alice opened and left quiet. He cannot look her up, so he needs her to send her leases. */
 class QuietStreamTest {
@@ -29,7 +28,6 @@ class QuietStreamTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/ignored-lease-strands-answers.md")
     void aLeaseThatHeIgnoredIsUsedOnceItsGatewayHasLostAGuardsRole() {
         loseTheOnlyLeaseThatHeHeeds();
         bob.tunnels().takenForGuards.clear();
@@ -66,7 +64,6 @@ class QuietStreamTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/ignored-lease-strands-answers.md")
     void anAnswerArrivesWhileTheTwoDisagreeAboutOneGatewaysRole() {
         loseTheOnlyLeaseThatHeHeeds();
 

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination that has long sent one message a second, each on a new stream, so that it is no part of a surge. */
 class SteadyLoadTest {

@@ -7,16 +7,18 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
-import org.hollowmere.core.tunnel.client.CongestionState;
 import org.junit.jupiter.api.Test;
 
 /** A destination whose conversations can keep its line full, while its relays report queues. */
 class StreamAdmissionTest {
+    /** So that what follows is a surge. */
+    private static final long QUIET_MILLIS = 300_000;
+
     private final FakeNetwork world = new FakeNetwork(1);
     private final FakeDestination alice = world.destination();
     private final FakeDestination bob = world.destination();
-private final FakeDestination carol = world.destination();
-private final List<Stream> underWay = new ArrayList<>();
+    private final FakeDestination carol = world.destination();
+    private final List<Stream> underWay = new ArrayList<>();
 
     @Test
     void aPeerThatIsAskedForAgainAndAgainGetsATurnEveryFourSecondsAndOthersDoNot() {
@@ -28,7 +30,7 @@ private final List<Stream> underWay = new ArrayList<>();
         for (int second = 0; second < 25; second++) {
             others.add(connect(stranger()));
             toBob.add(connect(bob.address));
-if (toBob.removeIf(this::sendsNow)) turns.add(world.now() - start);
+            if (toBob.removeIf(this::sendsNow)) turns.add(world.now() - start);
             assertThat(toBob).noneMatch(Stream::hasRoom);
             assertThat(others).noneMatch(Stream::hasRoom);
             runCongested(1);
@@ -56,12 +58,12 @@ if (toBob.removeIf(this::sendsNow)) turns.add(world.now() - start);
         alice.uplinkDatagrams = 10;
         for (int i = 0; i < 60; i++) alice.app().send(connect(world.destination().address), 3_000);
         world.run(2_000);
-alice.tunnels().load().setQueueDelays(2_000, 2_000, 2_000, 2_000);
+        alice.tunnels().load().setQueueDelays(2_000, 2_000, 2_000, 2_000);
         bob.statesItsStart = true;
         bob.restart();
 
-// It is admitted as a prober is, by asking again and again.
-for (int i = 0; i < 2; i++, world.run(2_000)) connect(bob.address);
+        // It is admitted as a prober is, by asking again and again.
+        for (int i = 0; i < 2; i++, world.run(2_000)) connect(bob.address);
         Letter letter = alice.app().send(connect(bob.address), 100);
         world.run(10_000);
         assertThat(letter.delivered).isTrue();
@@ -91,10 +93,11 @@ for (int i = 0; i < 2; i++, world.run(2_000)) connect(bob.address);
 
     @Test
     void aStreamThatARestartEndedMayBeOpenedAgainAndSendsItsFirstMessage() {
+        world.run(QUIET_MILLIS);
         bob.ackMillis = -1;
         Stream old = alice.app().connect(bob.address);
-alice.app().send(old, 100);
-congest(8);
+        alice.app().send(old, 100);
+        congest(8);
         bob.ackMillis = 1;
         bob.restart();
         for (int second = 0; second < 20 && alice.app().closedFor(old) == null; second++) runCongested(1);
@@ -110,14 +113,16 @@ congest(8);
     void streamsWaitBeforeTheyAreRefusedAndAreToldWhenTheyMayStart() {
         congest();
         Stream refused = connect(stranger());
-assertThat(refused.hasRoom()).isFalse();
+        assertThat(refused.hasRoom()).isFalse();
         runCongested(29);
         assertThat(alice.app().closedFor(refused)).isNull();
         runCongested(2);
         assertThat(alice.app().closedFor(refused)).isEqualTo(Reason.NO_CAPACITY);
 
         List<Stream> told = new ArrayList<>();
-        alice.app().onRoom = told::add;
+        alice.app().onRoom = stream -> {
+            if (!underWay.contains(stream)) told.add(stream);
+        };
         Stream waiting = connect(bob.address);
         assertThat(waiting.hasRoom()).isFalse();
         alice.tunnels().reportQueues(0);
@@ -126,28 +131,46 @@ assertThat(refused.hasRoom()).isFalse();
     }
 
     @Test
+    void statusSaysWhatHoldsADestinationBack() {
+        assertThat(alice.streams().bottleneck()).isNull();
+        congest();
+        assertThat(connect(stranger()).hasRoom()).isFalse();
+
+        assertThat(alice.streams().waiting()).isPositive();
+        assertThat(alice.streams().bottleneck()).isEqualTo(Bottleneck.RELAYS);
+
+        world.run(Stream.OUTCOME_WITHIN_MILLIS);
+        alice.turn(() -> assertThat(alice.streams().bottleneck()).isNull());
+        alice.app().send(connect(bob.address), 100_000);
+        world.run(5_000);
+        assertThat(alice.streams().bottleneck()).isEqualTo(Bottleneck.LINE);
+    }
+
+    @Test
     void retriesForOnePeerGetNoStreamToAnotherRefused() {
         var ordinary = new ArrayList<Stream>();
         for (int second = 0; second < 120; second++) {
             if (second % 3 == 0) ordinary.add(connect(stranger()));
             if (second < 60) world.run(1_000);
-else runReporting(1);
+            else runReporting(1);
             if (second >= 60) for (int i = 0; i < 2; i++) connect(bob.address);
         }
         assertThat(ordinary).allMatch(Stream::hasRoom);
     }
 
-@Test void aRefusalDoesNotCauseTheNextOnceTheSurgeIsOver() {
-congest();
-Stream refused = connect(stranger());
-assertThat(refused.hasRoom()).isFalse();
-runCongested(40);
-assertThat(alice.app().closedFor(refused)).isEqualTo(Reason.NO_CAPACITY);
+    @Test
+    void aRefusalDoesNotCauseTheNextOnceTheSurgeIsOver() {
+        congest();
+        Stream refused = connect(stranger());
+        assertThat(refused.hasRoom()).isFalse();
+        runCongested(40);
+        assertThat(alice.app().closedFor(refused)).isEqualTo(Reason.NO_CAPACITY);
 
-for (int second = 0; second < 25; second++, runReporting(1)) connect(stranger());
+        for (int second = 0; second < 25; second++, runReporting(1)) connect(stranger());
 
-for (int second = 0; second < 30; second++, runReporting(1)) assertThat(sendsNow(connect(carol.address))).isTrue();
-}
+        for (int second = 0; second < 30; second++, runReporting(1))
+            assertThat(sendsNow(connect(carol.address))).isTrue();
+    }
 
     @Test
     void aDestinationThatStartsDuringCongestionMayOpenStreamsAtAModestRate() {
@@ -156,34 +179,46 @@ for (int second = 0; second < 30; second++, runReporting(1)) assertThat(sendsNow
         assertThat(ordinary).allMatch(Stream::hasRoom);
     }
 
-private void congest() { congest(90); }
+    private void congest() {
+        world.run(QUIET_MILLIS);
+        congest(20);
+    }
 
-private void congest(int seconds) {
-while (underWay.size() < 12) {
-underWay.add(connect(world.destination().address));
-alice.app().send(underWay.getLast(), 100);
-}
-world.run(3_000);
-alice.uplinkDatagrams = 12;
-runCongested(seconds);
-}
+    private void congest(int seconds) {
+        while (underWay.size() < 12) {
+            underWay.add(connect(world.destination().address));
+            alice.app().send(underWay.getLast(), 100);
+        }
+        world.run(3_000);
+        alice.uplinkDatagrams = 6;
+        runCongested(seconds);
+    }
 
-private void runCongested(int seconds) {
-for (int i = 0; i < seconds; i++) {
-alice.turn(() -> { for (int round = 0; round < 2; round++) underWay.forEach(stream -> alice.app().trySend(stream, 900)); });
-runReporting(1);
-}
-}
+    private void runCongested(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            alice.turn(() -> {
+                for (Stream stream : underWay) {
+                    boolean answered = world.ledger.letters.stream()
+                            .noneMatch(letter ->
+                                    letter.stream.equals(stream) && letter.settledAt == DeliveryLedger.NOT_YET);
+                    if (answered) alice.app().trySend(stream, 3_500);
+                }
+            });
+            for (int more = 0; more < 2; more++) connect(stranger());
+            runReporting(1);
+        }
+    }
 
-private void runReporting(int seconds) {
-for (int i = 0; i < seconds; i++, world.run(1_000)) alice.turn(() -> alice.tunnels().reportQueues(500));
-}
+    private void runReporting(int seconds) {
+        for (int i = 0; i < seconds; i++, world.run(1_000))
+            alice.turn(() -> alice.tunnels().reportQueues(500));
+    }
 
-private boolean sendsNow(Stream stream) {
-int before = world.ledger.letters.size();
-alice.turn(() -> alice.app().trySend(stream, 100));
-return world.ledger.letters.size() > before;
-}
+    private boolean sendsNow(Stream stream) {
+        int before = world.ledger.letters.size();
+        alice.turn(() -> alice.app().trySend(stream, 100));
+        return world.ledger.letters.size() > before;
+    }
 
     private Stream connect(Address peer) {
         var opened = new ArrayList<Stream>();

@@ -3,9 +3,9 @@ package org.hollowmere.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
+import org.hollowmere.core.tunnel.client.Lane;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination that has transferred nothing, and has just had one report of widespread congestion. */
 class TransferPacingTest {
@@ -27,7 +27,7 @@ class TransferPacingTest {
 
     @Test
     void aBacklogForOnePeerDoesNotStarveALongMessageToAnother() {
-        alice.app().send(alice.app().connect(bob.address), 1_000_000);
+        acceptBeforeAReport(1, 1_000_000);
         world.run(600);
         Letter letter = alice.app().send(alice.app().connect(world.destination().address), 20_000);
         for (int second = 0; second < 45; second++) {
@@ -66,7 +66,7 @@ class TransferPacingTest {
 
     @Test
     void peersThatHaveStoppedReadingKeepNoLongMessageFromAnother() {
-        world.run(30_000);
+        world.run(60_000);
         for (int i = 0; i < 3; i++) {
             FakeDestination deaf = world.destination();
             deaf.mute = true;
@@ -76,25 +76,36 @@ class TransferPacingTest {
         reportEvery(1_000, 2_000);
         world.run(16_000);
 
-        int sentInFiveSeconds = (int) (5 * alice.tunnels().outs.stream().mapToDouble(out -> out.window().bytesPerSecond()).sum());
+        int sentInFiveSeconds = (int) (5
+                * alice.tunnels().outs.stream()
+                        .mapToDouble(out -> out.window(Lane.TRANSFERS).bytesPerSecond())
+                        .sum());
         assertThat(alice.app().connect(bob.address).hasRoomFor(sentInFiveSeconds))
                 .isTrue();
     }
 
     @Test
     void aMessageThatWasAcceptedBeforeTheCongestionLastedDoesNotTimeOut() {
-        Letter letter = alice.app().send(alice.app().connect(bob.address), 200_000);
+        Letter letter = acceptBeforeAReport(1, 200_000);
         reportEvery(1_000, Stream.OUTCOME_WITHIN_MILLIS);
         assertThat(letter.delivered).isTrue();
     }
 
     @Test
     void aBacklogOfThemYieldsAtOnceButABurstOfShortMessagesDoesNot() {
-        for (int i = 0; i < 4; i++) alice.app().send(alice.app().connect(bob.address), 32_768);
+        acceptBeforeAReport(4, 32_768);
         Stream chat = alice.app().connect(world.destination().address);
         for (int i = 0; i < 30; i++) alice.app().send(chat, 600);
         world.run(3_500);
         assertThat(world.ledger.letters).allMatch(letter -> letter.delivered == (letter.size == 600));
+    }
+
+    /** Lets the first report pass, so that they are accepted. The next comes before any of them is sent. */
+    private Letter acceptBeforeAReport(int messages, int size) {
+        world.run(60_000);
+        for (int i = 0; i < messages; i++) alice.app().send(alice.app().connect(bob.address), size);
+        report();
+        return world.ledger.letters.getLast();
     }
 
     private void reportEvery(long millis, long forMillis) {

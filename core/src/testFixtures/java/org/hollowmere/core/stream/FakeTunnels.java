@@ -2,19 +2,22 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.hollowmere.core.flow.CongestionWindow;
-import org.hollowmere.core.tunnel.cell.RateClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.client.CongestionState;
+import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.RouteRequest;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -39,7 +42,7 @@ final class FakeTunnels implements Tunnels {
     private final FakeNetwork world;
     private final FakeDestination destination;
     private final Timers timers;
-private final CongestionState load;
+    private final CongestionState load;
     private double uplinkFreeAt;
 
     private boolean closed;
@@ -91,7 +94,7 @@ private final CongestionState load;
 
     final class Out extends Path implements Tunnel.Outbound {
         private final ArrayDeque<Long> queue = new ArrayDeque<>();
-private final CongestionWindow window = new CongestionWindow(timers, 1 << 20, RateClass.CHAT.cellsPerSecond * CellFormat.MAX_DATAGRAM, () -> 2 * roundTripMillis() + 600, () -> { if (!closed) destination.streams().onRoom(); });
+        private final Map<Lane, CongestionWindow> windows = new EnumMap<>(Lane.class);
         private boolean roomAwaited;
 
         @Override
@@ -120,7 +123,14 @@ private final CongestionWindow window = new CongestionWindow(timers, 1 << 20, Ra
             return false;
         }
 
-@Override public CongestionWindow window() { return window; }
+        @Override
+        public CongestionWindow window(Lane lane) {
+            return windows.computeIfAbsent(
+                    lane,
+                    _ -> lane.newWindow(timers, RateClass.CHAT, () -> 2 * roundTripMillis() + 600, () -> {
+                        if (!closed) destination.streams().onRoom();
+                    }));
+        }
 
         private boolean hasShortQueue(int most) {
             return queue.isEmpty() || (queue.size() < most && world.now() - queue.element() < TARGET_MILLIS);
@@ -212,7 +222,7 @@ private final CongestionWindow window = new CongestionWindow(timers, 1 << 20, Ra
 
     FakeTunnels(FakeNetwork world, FakeDestination destination, Timers timers) {
         this.timers = timers;
-this.load = new CongestionState(timers);
+        this.load = new CongestionState(timers);
         this.world = world;
         this.destination = destination;
         for (int i = 0; i < 2; i++) {
@@ -271,11 +281,14 @@ this.load = new CongestionState(timers);
         destination.onTunnelsChanged();
     }
 
-/** Every tunnel reports this queue, although none has one. */
-void reportQueues(long millis) {
-load.setQueueDelays(millis, millis, millis, millis);
-if (millis > 0) for (Out out : outs) out.window.onQueue(millis, out.roundTripMillis());
-}
+    /** Every tunnel reports this queue, although none has one. */
+    void reportQueues(long millis) {
+        load.setQueueDelays(millis, millis, millis, millis);
+        load.onCongestion();
+        if (millis > 0)
+            for (Out out : outs)
+                for (Lane lane : Lane.values()) out.window(lane).onQueue(millis, out.roundTripMillis());
+    }
 
     void addInbound(int count) {
         for (int i = 0; i < count; i++) add(new In(), LIFE_MILLIS);

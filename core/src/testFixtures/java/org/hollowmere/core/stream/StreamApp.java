@@ -28,6 +28,7 @@ final class StreamApp implements StreamListener {
     private static final class State {
         final ArrayDeque<Letter> unsettled = new ArrayDeque<>();
         final ArrayDeque<Letter> unacknowledged = new ArrayDeque<>();
+        final ArrayDeque<Integer> awaitingRoom = new ArrayDeque<>();
         long received;
         boolean failed;
 
@@ -62,6 +63,16 @@ final class StreamApp implements StreamListener {
     Letter send(Stream stream, int size) {
         destination.turn(() -> assertThat(trySend(stream, size)).as("accepted").isTrue());
         return world.ledger.letters.getLast();
+    }
+
+    /** Sends as soon as the stream has room, as the application socket would. This takes the place of {@link #onRoom}. */
+    void sendWhenThereIsRoom(Stream stream, int size) {
+        onRoom = roomy -> {
+            ArrayDeque<Integer> sizes = state(roomy).awaitingRoom;
+            while (!sizes.isEmpty() && trySend(roomy, sizes.element())) sizes.remove();
+        };
+        state(stream).awaitingRoom.add(size);
+        destination.turn(() -> onRoom.accept(stream));
     }
 
     boolean trySend(Stream stream, int size) {

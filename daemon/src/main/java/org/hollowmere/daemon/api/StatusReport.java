@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.daemon.config.Version;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.traffic.MonthlyCap;
@@ -87,7 +88,7 @@ final class StatusReport {
     }
 
     private static Map<String, Object> destination(RouterStatus.OfDestination it) {
-        return Json.object(
+        Map<String, Object> report = Json.object(
                 "ready",
                 it.ready(),
                 "inbound",
@@ -97,6 +98,11 @@ final class StatusReport {
                 "streams",
                 it.streams(),
                 "duplicated",
-                it.duplicated());
+                it.duplicated(),
+                "waiting",
+                it.waiting());
+        Bottleneck bottleneck = it.heldBackBy();
+        if (bottleneck != null) report.put("held_back_by", bottleneck.code());
+        return report;
     }
 }

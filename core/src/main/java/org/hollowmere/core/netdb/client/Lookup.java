@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.Denial;
@@ -143,7 +144,7 @@ final class Lookup {
             count += hedges;
         }
         long timeout = 0;
-        for (int i = 0; i < count && (rounds > 0 ? tunnelRpc.mayRetry() : tunnelRpc.mayAsk()); i++) {
+        for (int i = 0; i < count && (rounds > 0 ? tunnelRpc.mayRetry() : tunnelRpc.mayLookUp()); i++) {
             // Under overload many lookups of a popular key get this far, so half of the requests still go to cache
             // nodes.
             boolean throughCacheNode = hasCacheNodes() && (rounds < ROUNDS_THROUGH_CACHE_NODES || i % 2 == 1);
@@ -168,7 +169,11 @@ final class Lookup {
         if (direct) candidates.onAsked(replica, env.now() + timeout);
         var ask = new Ask(pair, cacheNode);
         unanswered.add(ask);
-        ReturnAddress replyTo = tunnelRpc.awaitReply(pair, reply -> onReply(ask, direct ? replica : null, reply));
+        CongestionWindow.Flight flight = tunnelRpc.onAsked(pair);
+        ReturnAddress replyTo = tunnelRpc.awaitReply(pair, reply -> {
+            flight.onAcknowledged();
+            onReply(ask, direct ? replica : null, reply);
+        });
         var traceTag = new TraceTag(TraceTag.Purpose.LOOKUP, this, List.of(0L), replica.contact());
         tunnelRpc.send(pair, cacheNode, new NetDbRequest.Lookup(key, table.position(replica), replyTo), traceTag);
         return timeout;

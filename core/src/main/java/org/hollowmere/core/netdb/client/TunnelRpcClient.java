@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
@@ -17,6 +18,8 @@ import org.hollowmere.core.netdb.record.RequestEnvelope;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.tunnel.cell.CellFormat;
+import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.PathConflicts;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -147,16 +150,30 @@ public final class TunnelRpcClient {
         return tunnels.load().hasFailedRecently();
     }
 
-    /**
-     * While all outbound tunnels have long queues, allows only a trickle of requests. With none, streams would starve
-     * lookups.
-     */
+    /** While all outbound tunnels have long queues, allows only a trickle of a publication's requests. */
     boolean mayAsk() {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || congestedRequests.take();
     }
 
+    /** Whether a lookup may send a request now: some tunnel's window for lookups has room. */
+    boolean mayLookUp() {
+        return tunnels.outbound().isEmpty() || tunnels.outbound().stream().anyMatch(TunnelRpcClient::hasRoomForLookup);
+    }
 
+    /** Charges a lookup's request to its tunnel's window, until its reply comes. */
+    CongestionWindow.Flight onAsked(TunnelPair pair) {
+        Tunnel.Outbound charged = hasRoomForLookup(pair.out)
+                ? pair.out
+                : tunnels.outbound().stream()
+                        .filter(TunnelRpcClient::hasRoomForLookup)
+                        .findFirst()
+                        .orElse(pair.out);
+        return charged.window(Lane.LOOKUPS).onSent(CellFormat.MAX_DATAGRAM);
+    }
 
+    private static boolean hasRoomForLookup(Tunnel.Outbound tunnel) {
+        return tunnel.window(Lane.LOOKUPS).hasRoom();
+    }
 
     /** Whether it lately timed out, or is a card. */
     boolean isLastResort(RouterInfo floodfill) {
@@ -187,14 +204,13 @@ public final class TunnelRpcClient {
         silent.put(floodfill, true);
     }
 
-
     void onHeard(RouterInfo floodfill) {
         silent.remove(floodfill.id().revealPrefix());
     }
 
     /** A retry budget, so that retries do not add to the load on floodfills that are already slow. */
     boolean mayRetry() {
-        return retries.has() && mayAsk() && retries.take();
+        return retries.has() && mayLookUp() && retries.take();
     }
 
     ReturnAddress awaitReply(TunnelPair pair, Consumer<NetDbReply> listener) {

@@ -10,11 +10,8 @@ import org.hollowmere.core.time.Timers;
  */
 public final class CongestionState {
 
-
-
-
-/** The queues go as soon as senders hold back, so their absence shows little. */
-private static final long CONGESTION_MEMORY_MILLIS = 24_000;
+    /** The queues go as soon as senders hold back, so their absence shows little. */
+    private static final long CONGESTION_MEMORY_MILLIS = 24_000;
 
     /** Relays die together, and this is about as long as their tunnels and leases take to be replaced. */
     private static final long FAILURE_MEMORY_MILLIS = 60_000;
@@ -22,7 +19,7 @@ private static final long CONGESTION_MEMORY_MILLIS = 24_000;
     private final Timers timers;
     private long queueDelay;
     private long failedAt;
-private long congestedUntil = Long.MIN_VALUE;
+    private long congestedAt = Long.MIN_VALUE;
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
@@ -40,7 +37,6 @@ private long congestedUntil = Long.MIN_VALUE;
         return queueDelay > 0;
     }
 
-
     /** A tunnel was lost, or a datagram went unanswered. */
     public void onFailure() {
         failedAt = timers.now();
@@ -57,12 +53,6 @@ private long congestedUntil = Long.MIN_VALUE;
         return timers.now() - failedAt < FAILURE_MEMORY_MILLIS;
     }
 
-
-
-
-
-
-
     /** Takes the queue that each tunnel in use has last reported. */
     public void setQueueDelays(long... delays) {
         Arrays.sort(delays);
@@ -78,13 +68,13 @@ private long congestedUntil = Long.MIN_VALUE;
         if (queuingMillis >= CoDel.TARGET_MILLIS) lateAnswerAt = timers.now();
     }
 
-/** A hop has just reported a queue. */
-void onCongestion() { if (queueDelay > 0) congestedUntil = timers.now() + CONGESTION_MEMORY_MILLIS; }
-
-
+    /** A hop has just reported a queue. */
+    public void onCongestion() {
+        if (queueDelay > 0) congestedAt = timers.now();
+    }
 
     /** Whether congestion has been widespread in the last half minute or so. */
-    boolean wasCongested() {
-        return timers.now() < congestedUntil;
+    public boolean wasCongested() {
+        return timers.now() < congestedAt + CONGESTION_MEMORY_MILLIS;
     }
 }

@@ -1,11 +1,14 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.hollowmere.core.flow.CongestionWindow;
-import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Map;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CoDel;
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
@@ -33,10 +36,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     private static final long JAMMED_MILLIS = 700;
 
-/** More than credit lets a new tunnel have in flight, so the window limits nothing until a hop reports a queue. */
-private static final int FIRST_WINDOW = 1 << 20;
-
-private static final long PEERS_TUNNELS_MILLIS = 600;
+    private static final long PEERS_TUNNELS_MILLIS = 600;
 
     /** The one source of all that is sent. */
     private static final long OWNER = 0;
@@ -48,7 +48,7 @@ private static final long PEERS_TUNNELS_MILLIS = 600;
     private final Timers timers;
     private final CoDel queue = new CoDel();
     private final RecentTargets recentTargets = new RecentTargets();
-private final CongestionWindow window;
+    private final Map<Lane, CongestionWindow> windows = new EnumMap<>(Lane.class);
     private boolean roomAwaited;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Environment env) {
@@ -61,9 +61,8 @@ private final CongestionWindow window;
         timers = env.timers();
 
         packer = new CellPacker(env.timers(), sender, CellFormat.OUTWARD, this::emit);
-window = new CongestionWindow(timers, FIRST_WINDOW, circuit.rateClass.cellsPerSecond * CellFormat.MAX_DATAGRAM, this::patienceMillis, pool::onRoom);
-// Otherwise each replacement would fill the same relays again, with its whole first window.
-pool.outbound().stream().map(Tunnel.Outbound::window).max(Comparator.comparingDouble(CongestionWindow::bytesPerSecond)).ifPresent(window::startLike);
+        for (Lane lane : Lane.values())
+            windows.put(lane, lane.newWindow(timers, circuit.rateClass, this::patienceMillis, pool::onRoom));
     }
 
     @Override
@@ -101,7 +100,15 @@ pool.outbound().stream().map(Tunnel.Outbound::window).max(Comparator.comparingDo
         return waitMillis() >= JAMMED_MILLIS;
     }
 
-@Override public CongestionWindow window() { return window; }
+    @Override
+    public CongestionWindow window(Lane lane) {
+        return requireNonNull(windows.get(lane));
+    }
+
+    /** One of its hops has this queue, or probably would have if it carried more. */
+    void onQueue(long queueMillis) {
+        for (CongestionWindow window : windows.values()) window.onQueue(queueMillis, roundTripMillis());
+    }
 
     private void add(DeliveryInstruction delivery, TraceTag tag) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
@@ -120,14 +127,16 @@ pool.outbound().stream().map(Tunnel.Outbound::window).max(Comparator.comparingDo
         if (recentTargets.has(target, timers.now())) pool.onNack(target, nack, waitMillis);
     }
 
-@Override void onCongestion(long queueMillis, Contact hop) {
-window.onQueue(queueMillis, roundTripMillis());
-super.onCongestion(queueMillis, hop);
-}
+    @Override
+    void onCongestion(long queueMillis, Contact hop) {
+        onQueue(queueMillis);
+        super.onCongestion(queueMillis, hop);
+    }
 
-/** How long an acknowledgement can take by this tunnel's doing. No peer has a say in it. */
-private long patienceMillis() { return 2 * roundTripMillis() + PEERS_TUNNELS_MILLIS + 3 * queueDelayMillis(); }
-
+    /** How long an acknowledgement can take by this tunnel's doing. No peer has a say in it. */
+    private long patienceMillis() {
+        return 2 * roundTripMillis() + PEERS_TUNNELS_MILLIS + 3 * queueDelayMillis();
+    }
 
     @Override
     void askForEcho() {
@@ -151,8 +160,6 @@ private long patienceMillis() { return 2 * roundTripMillis() + PEERS_TUNNELS_MIL
     private boolean hasRoomBelow(int cells) {
         return packer.cellsWaiting() < cells && waitMillis() < CoDel.TARGET_MILLIS;
     }
-
-
 
     private long waitMillis() {
         return Math.max(packer.waitMillis(OWNER), sender.sojournMillis());
@@ -208,7 +215,7 @@ private long patienceMillis() { return 2 * roundTripMillis() + PEERS_TUNNELS_MIL
     @Override
     void close() {
         super.close();
-        window.close();
+        windows.values().forEach(CongestionWindow::close);
         packer.clear();
         sender.close();
     }

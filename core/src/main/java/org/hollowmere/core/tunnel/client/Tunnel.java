@@ -54,8 +54,8 @@ public interface Tunnel {
         /** Whether its queue is so long that even datagrams which ignore {@link #hasRoom} should not be sent. */
         boolean isJammed();
 
-/** For what the sender expects to be acknowledged. The tunnel shrinks it, and the sender charges it and keeps to it. */
-CongestionWindow window();
+        /** For what the sender expects to be acknowledged. The tunnel shrinks it, and the sender charges it and keeps to it. */
+        CongestionWindow window(Lane lane);
 
         /** Whether {@code router} is the first hop, the one that knows who we are. */
         boolean hasGuard(Contact router);

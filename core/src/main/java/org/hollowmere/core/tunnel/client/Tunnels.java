@@ -32,6 +32,11 @@ public interface Tunnels {
 
     CongestionState load();
 
+    /** Whether the router's own line has a standing queue. */
+    default boolean isUplinkBacklogged() {
+        return false;
+    }
+
     /** Whether hops on at least half of the inbound tunnels have reported a queue in the last second. */
     boolean isInboundCongested();
 

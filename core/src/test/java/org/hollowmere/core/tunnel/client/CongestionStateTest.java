@@ -26,13 +26,4 @@ class CongestionStateTest {
         load.setQueueDelays(5_000, 5_000, 0, 0);
         assertThat(load.queueDelayMillis()).isEqualTo(5_000);
     }
-
-
-
-
-
-
-
-
-
 }

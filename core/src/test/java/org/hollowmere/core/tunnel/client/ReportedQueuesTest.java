@@ -17,7 +17,6 @@ import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a whole destination does while hops of all its tunnels report queues, be they real or invented. */
 @Tag("slow")
@@ -28,7 +27,6 @@ class ReportedQueuesTest {
     private final VirtualNetwork network = new VirtualNetwork(4, 16);
     private final App sender = network.relays.getFirst().hostUnpublished();
     private final List<LeaseSet> found = new ArrayList<>();
-
 
     @Test
     void lookupsAreQuickSoonAfterTheQueuesHaveGone() {
@@ -88,7 +86,7 @@ class ReportedQueuesTest {
         return peer.received.size();
     }
 
-    /** The messages are short, and are sent at once on two streams, when the floodfills can be reached again. */
+    /** The messages are short, and are sent on two streams as fast as those take them, when the floodfills can be reached again. */
     private int messagesDeliveredInASurge(boolean lookupTimesOut) throws Refused {
         App peer = network.relays.getLast().host();
         App other = network.relays.getLast().host();
@@ -98,8 +96,11 @@ class ReportedQueuesTest {
         lookUp(other);
         report(_ -> true, 600, 12_000);
         network.cutOff.clear();
-        for (int i = 0; i < BURST; i++) streams.get(i % 2).send(new Message(new byte[1_500]));
-        report(_ -> true, 600, 60_000);
+        int sent = 0;
+        for (long end = network.now() + 60_000; network.now() < end; report(_ -> true, 600, 250)) {
+            for (; sent < BURST && streams.get(sent % 2).hasRoomFor(1_500); sent++)
+                streams.get(sent % 2).send(new Message(new byte[1_500]));
+        }
         return peer.received.size();
     }
 

@@ -3,12 +3,15 @@ package org.hollowmere.core.stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.client.CongestionState;
+import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.RouteRequest;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -26,8 +29,8 @@ final class StubTunnels implements Tunnels {
     private final CongestionState load;
 
     StubTunnels(Timers timers, Consumer<byte[]> onSent) {
-        outbound = List.of(new Stub(1, onSent), new Stub(4, onSent));
-        inbound = List.of(new Stub(7, onSent), new Stub(10, onSent));
+        outbound = List.of(stub(1, timers, onSent), stub(4, timers, onSent));
+        inbound = List.of(stub(7, timers, onSent), stub(10, timers, onSent));
         load = new CongestionState(timers);
     }
 
@@ -72,7 +75,18 @@ final class StubTunnels implements Tunnels {
     @Override
     public void onStreamAccepted() {}
 
-    private record Stub(int guard, Consumer<byte[]> onSent) implements Tunnel.Outbound, Tunnel.Inbound {
+    /** No hop reports a queue, so the lanes can share a window. */
+    private static Stub stub(int guard, Timers timers, Consumer<byte[]> onSent) {
+        return new Stub(guard, onSent, Lane.CONVERSATIONS.newWindow(timers, RateClass.CHAT, () -> 1_000, () -> {}));
+    }
+
+    private record Stub(int guard, Consumer<byte[]> onSent, CongestionWindow window)
+            implements Tunnel.Outbound, Tunnel.Inbound {
+        @Override
+        public CongestionWindow window(Lane lane) {
+            return window;
+        }
+
         @Override
         public void send(Lease to, byte[] datagram, TraceTag label) {
             if (hasInnerHop(to.gateway())) throw new AssertionError("a hop is also the recipient");
