@@ -37,6 +37,11 @@ class LayeringTest {
             Set.of("netdb.membership"),
             Set.of("netdb.floodfill", "netdb.client"),
             Set.of("netdb", "stream", "backup"),
+            Set.of("stream.wire"),
+            Set.of("stream.schedule", "stream.memory"),
+            Set.of("stream.receive"),
+            Set.of("stream.send"),
+            Set.of("stream.connection"),
             Set.of("router"));
 
     private static final Map<String, Set<String>> IMPURE_CALLS = Map.of(
@@ -77,7 +82,7 @@ class LayeringTest {
     void streamsKnowNothingOfTheNetworkDatabase() {
         noClasses()
                 .that()
-                .resideInAPackage(ROOT + "stream")
+                .resideInAPackage(ROOT + "stream..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage(ROOT + "netdb..")

@@ -8,7 +8,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
-import org.hollowmere.core.stream.StreamPartitions;
+import org.hollowmere.core.stream.memory.StreamPartitions;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.tunnel.client.TunnelPool;
 

@@ -15,19 +15,19 @@ public enum Receipt {
     /** On the wire it takes the top two bits of another field's byte. */
     private static final int SHIFT = 6;
 
-    static Receipt in(int shared) throws Malformed {
+    public static Receipt in(int shared) throws Malformed {
         if (shared >> SHIFT >= values().length) throw new Malformed("unknown kind of receipt");
         return values()[shared >> SHIFT];
     }
 
     /** The other field, which must be below {@code limit}. */
-    static int beside(int shared, int limit) throws Malformed {
+    public static int beside(int shared, int limit) throws Malformed {
         int other = shared & ((1 << SHIFT) - 1);
         if (other >= limit) throw new Malformed("unknown value");
         return other;
     }
 
-    int with(int other) {
+    public int with(int other) {
         return ordinal() << SHIFT | other;
     }
 

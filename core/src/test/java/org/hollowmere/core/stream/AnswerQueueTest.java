@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
+import org.hollowmere.core.stream.wire.Cloves;
 import org.junit.jupiter.api.Test;
 
 class AnswerQueueTest {

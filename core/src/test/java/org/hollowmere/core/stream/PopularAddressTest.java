@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.stream.memory.StreamPartitions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -8,6 +8,8 @@ import java.util.List;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
+import org.hollowmere.core.stream.memory.StreamMemory;
+import org.hollowmere.core.stream.memory.StreamPartitions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

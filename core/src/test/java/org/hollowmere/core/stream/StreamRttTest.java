@@ -2,6 +2,7 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.hollowmere.core.stream.schedule.StreamRtt;
 import org.junit.jupiter.api.Test;
 
 class StreamRttTest {

@@ -13,6 +13,8 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.garlic.PreKeys;
+import org.hollowmere.core.stream.connection.Streams;
+import org.hollowmere.core.stream.memory.StreamMemory;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Tunnel;

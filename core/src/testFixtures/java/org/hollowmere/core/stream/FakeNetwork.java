@@ -15,6 +15,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.stream.memory.StreamMemory;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.testing.Seeds;

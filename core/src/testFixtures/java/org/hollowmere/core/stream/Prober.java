@@ -15,6 +15,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.stream.wire.Cloves;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;

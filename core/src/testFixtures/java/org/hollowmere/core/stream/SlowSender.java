@@ -13,6 +13,8 @@ import org.hollowmere.core.garlic.SessionManager;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.link.ZeroRttKey;
+import org.hollowmere.core.stream.wire.Cloves;
+import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.wire.Bytes;

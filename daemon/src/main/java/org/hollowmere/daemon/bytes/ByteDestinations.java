@@ -5,7 +5,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.stream.Refused;
-import org.hollowmere.core.stream.StreamPartitions;
+import org.hollowmere.core.stream.memory.StreamPartitions;
 import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.Opener;
 import org.hollowmere.node.Reactor;

@@ -4,7 +4,7 @@ import java.nio.file.Files;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
-import org.hollowmere.core.stream.StreamPartitions;
+import org.hollowmere.core.stream.memory.StreamPartitions;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.node.problem.Problem;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import org.hollowmere.core.stream.StreamPartitions;
+import org.hollowmere.core.stream.memory.StreamPartitions;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.LocalMemory;
 import org.junit.jupiter.api.AutoClose;

@@ -128,9 +128,9 @@ class PlantedFaultsTest {
 
     @TestFactory
     List<DynamicTest> delivery() {
-        var inbox = ClassDesc.of("org.hollowmere.core.stream.ReceiveBuffer");
+        var inbox = ClassDesc.of("org.hollowmere.core.stream.receive.ReceiveBuffer");
         Rewrite earlyReceipt = body(
-                "stream.ReceiveBuffer#receipts",
+                "stream.receive.ReceiveBuffer#receipts",
                 code -> code.aload(0).getfield(inbox, "handedOver", CD_long).lreturn());
         return List.of(
                 caught("delivery", "handed over 2 times", CALM, event("onMessage", "handOverTwice")),
@@ -153,17 +153,17 @@ class PlantedFaultsTest {
                         "only after 60 s",
                         CALM,
                         ALL_UNRULY,
-                        constant("stream.SendBuffer#failsAt", 52_000L, 62_000L)),
+                        constant("stream.send.SendBuffer#failsAt", 52_000L, 62_000L)),
                 caught(
                         "delivery",
                         "numbered out of sequence",
                         CALM,
-                        result("stream.StreamConnection#send", "countFromOne")),
+                        result("stream.connection.StreamConnection#send", "countFromOne")),
                 caught(
                         "delivery",
                         "was rejected, but arrived",
                         CALM,
-                        result("stream.StreamConnection#send", "refuseAfterAccepting"),
+                        result("stream.connection.StreamConnection#send", "refuseAfterAccepting"),
                         event("onDelivered", "confirmSilently"),
                         event("onFailed", "failSilently")));
     }

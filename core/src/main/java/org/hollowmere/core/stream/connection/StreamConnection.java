@@ -1,0 +1,542 @@
+package org.hollowmere.core.stream.connection;
+
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.GarlicSession;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.SessionManager;
+import org.hollowmere.core.stream.Bottleneck;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Resolver;
+import org.hollowmere.core.stream.memory.MemoryBudget;
+import org.hollowmere.core.stream.memory.Occupant;
+import org.hollowmere.core.stream.memory.Place;
+import org.hollowmere.core.stream.memory.StreamPlaces;
+import org.hollowmere.core.stream.receive.ReceiveBuffer;
+import org.hollowmere.core.stream.receive.ReceiveBuffer.Fate;
+import org.hollowmere.core.stream.schedule.Admission;
+import org.hollowmere.core.stream.schedule.Backlog;
+import org.hollowmere.core.stream.schedule.StreamEnvironment;
+import org.hollowmere.core.stream.send.LookupPacer;
+import org.hollowmere.core.stream.send.SendBuffer;
+import org.hollowmere.core.stream.send.StreamSender;
+import org.hollowmere.core.stream.wire.Cloves;
+import org.hollowmere.core.stream.wire.Cloves.End;
+import org.hollowmere.core.stream.wire.Fragment;
+import org.hollowmere.core.stream.wire.MessageFrame;
+import org.hollowmere.core.stream.wire.Renewal;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.client.Lane;
+import org.hollowmere.core.tunnel.client.PathConflicts;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream, from its first lookup to its last event. Calls from the application only change state and set the timer.
+ * The listener is called from {@link #advance}, on an arriving datagram, or at the end of the event-loop iteration.
+ */
+final class StreamConnection implements Occupant, SessionManager.Reader, Resolver.Answer, StreamSender.Owner {
+    private static final long NO_VERSION = -1;
+    private static final long NOT_KNOWN = Long.MAX_VALUE;
+    private static final int NO_ROOM_WANTED = Integer.MAX_VALUE;
+    private static final long MAX_MESSAGES = 1L << 31;
+
+    /** For this long, a lookup may still return the incarnation before the one that opened this stream. */
+    private static final long STALE_LOOKUP_MILLIS = 35_000;
+
+    /** The memory of a stream with a session and no route, with what the driver keeps for it. */
+    private static final int LEAST_WEIGHT = 2_600;
+
+    /** A stream that has been idle for longer gives up its place at a crowded peer, and does not bid up the price. */
+    private static final long RENEW_WITHIN_MILLIS = 600_000;
+
+    private final StreamContext context;
+    private final StreamEnvironment env;
+    private final Address peer;
+    private final SendBuffer sendBuffer;
+    private final ReceiveBuffer receiveBuffer;
+    private final PathConflicts conflicts = new PathConflicts();
+    private final LookupPacer lookups;
+    private final Admission.Account admission;
+    private final Timer timer;
+    private final long began;
+    private Place place;
+    private @Nullable StreamSender streamSender;
+    private long incarnation;
+    private long version = NO_VERSION;
+
+    /** When the stream was bound to its peer's incarnation. */
+    private long boundAt;
+
+    /** False for a stream that the peer opened, until its first message is handed over. */
+    private boolean knownToListener = true;
+
+    /** The shortest message for which the application awaits room. */
+    private int roomWanted = NO_ROOM_WANTED;
+
+    private Receipt deliveredAs = Receipt.ACKNOWLEDGED;
+    private boolean closing;
+    private boolean ended;
+    private boolean forgotten;
+
+    /** {@code accepted}: the peer opened it, and {@link #adopt} follows. */
+    StreamConnection(StreamContext context, Address peer, boolean accepted) {
+        this.context = context;
+        this.env = context.env();
+        this.peer = peer;
+        MemoryBudget<Occupant> sending = context.sendBudget().memory();
+        this.sendBuffer = new SendBuffer(env, sending, sending.holding(peer, this), accepted);
+        this.receiveBuffer = new ReceiveBuffer(context.receiveBudget(), peer, () -> abort(Reason.PEER_FULL));
+        this.lookups = new LookupPacer(env, context.resolver(), context.scheduler());
+        this.admission = context.admission().open(peer, accepted, this::offerRoom, () -> abort(Reason.NO_CAPACITY));
+        this.timer = env.timers().timer(this::advance);
+        this.began = env.now();
+        this.boundAt = began;
+        StreamPlaces places = accepted ? context.streamTable().acceptedPlaces : context.streamTable().connectedPlaces;
+        this.place = places.placeFor(this);
+        weigh();
+    }
+
+    /** Makes this the responder's end of a session that the peer opened. */
+    void adopt(GarlicSession session, long peerIncarnation) {
+        streamSender = new StreamSender(env, context.scheduler(), this, session, sendBuffer, receiveBuffer, conflicts);
+        if (context.streamTable().isFilling()) streamSender.expectSilentEnd();
+        incarnation = peerIncarnation;
+        knownToListener = false;
+        rearm();
+    }
+
+    @Override
+    public Address peer() {
+        return peer;
+    }
+
+    @Override
+    public boolean hasRoomFor(int dataBytes) {
+        if (closing || ended) return false;
+        boolean ownRoom = sendBuffer.hasRoom()
+                && (streamSender == null || !streamSender.awaitsAdmission())
+                && admission.admits(dataBytes);
+        if (ownRoom && context.sendBudget().memory().hasRoom(sendLimit())) return true;
+        roomWanted = Math.min(roomWanted, dataBytes);
+        if (ownRoom) {
+            context.sendBudget().await(this);
+            context.scheduler().onHeldBack(Bottleneck.MEMORY);
+        }
+        return false;
+    }
+
+    @Override
+    public long send(Message message) throws Refused {
+        if (closing || ended) throw new Refused(Reason.STREAM_CLOSED);
+        if (message.data().length > Message.MAX_DATA || message.key().length > Message.MAX_KEY) {
+            throw new Refused(Reason.TOO_LARGE);
+        }
+        if (!hasRoomFor(message.data().length)) throw new Refused(Reason.NO_CAPACITY);
+        wake();
+        admission.onAccepted(message.data().length);
+        place.onUsed();
+        long seq = sendBuffer.add(message);
+        countBacklog();
+        return seq;
+    }
+
+    @Override
+    public long bytesAcknowledged() {
+        return sendBuffer.bytesAcknowledged();
+    }
+
+    @Override
+    public void ack(long seq) {
+        if (ended || streamSender == null || !receiveBuffer.acknowledge(seq)) return;
+        streamSender.oweReceipt();
+        wake();
+    }
+
+    @Override
+    public void ack(long seq, Receipt kind) {
+        receiveBuffer.setReceiptKind(kind);
+        ack(seq);
+    }
+
+    @Override
+    public Receipt deliveredAs() {
+        return deliveredAs;
+    }
+
+    @Override
+    public void close() {
+        closing = true;
+        wake();
+    }
+
+    @Override
+    public void abort(Reason reason) {
+        end(reason, NOT_KNOWN, true);
+    }
+
+    @Override
+    public void wake() {
+        if (!ended) timer.noLaterThan(env.now());
+    }
+
+    @Override
+    public void rearm() {
+        weigh();
+        if (ended) return;
+        countBacklog();
+        timer.noLaterThan(nextTimeout());
+    }
+
+    @Override
+    public void onFound(LeaseSet found) {
+        lookups.onAnswer();
+        context.scheduler().flowTo(peer).onFound(found.version());
+        learn(found);
+        context.streamTable().onFound(peer, found);
+    }
+
+    boolean hasSession() {
+        return streamSender != null;
+    }
+
+    /** Applies a lease set of the peer: opens the session, updates its routes, or finds that the peer has restarted. */
+    void learn(LeaseSet found) {
+        if (ended) return;
+        wake();
+        if (streamSender == null) open(found);
+        else if (found.incarnation() == incarnation) onSameIncarnation(streamSender, found);
+        else onOtherIncarnation(streamSender, found);
+    }
+
+    @Override
+    public void onFailed(Reason reason) {
+        lookups.onAnswer();
+        if (streamSender == null && reason == Reason.NOT_FOUND) end(reason, NOT_KNOWN, false);
+        if (streamSender != null && !ended && reason != Reason.NOT_FOUND)
+            streamSender.onLookupUnanswered(context.streamTable().leasesFound(peer, incarnation));
+        wake();
+    }
+
+    /** The peer may be restarting, so the stream keeps asking and does not fail with NOT_FOUND. */
+    @Override
+    public void onLapsed() {
+        lookups.onAnswer();
+        wake();
+    }
+
+    @Override
+    public boolean onGarlic(int counter, WireReader in) {
+        if (streamSender == null) return false;
+        try {
+            Cloves cloves = Cloves.read(in);
+            if (!ended) return onCloves(streamSender, counter, cloves);
+            // The peer has missed our END, and perhaps the receipts in it.
+            streamSender.onCloves(counter, cloves, Fate.KNOWN);
+            if (cloves.wantsAnswer()) streamSender.oweEnd();
+        } catch (Malformed _) {
+            abort(Reason.STREAM_CLOSED);
+        }
+        return true;
+    }
+
+    @Override
+    public void onInitPaid() {
+        if (streamSender != null) streamSender.onInitPaid();
+        wake();
+    }
+
+    @Override
+    public Lane lane() {
+        return admission.laneFor(sendBuffer.nextMessageBytes());
+    }
+
+    @Override
+    public boolean hadTurn() {
+        return admission.hadTurn();
+    }
+
+    @Override
+    public Place place() {
+        return place;
+    }
+
+    /** With no message under way, it needs nothing that it has learnt of its routes, and can start over as a new one does. */
+    @Override
+    public void shrink() {
+        if (ended || !sendBuffer.isEmpty() || !place.isReclaimable()) return;
+        sendBuffer.shrink();
+        if (streamSender != null) streamSender.shrink();
+        weigh();
+    }
+
+    @Override
+    public void sendNotice(long nonce) {
+        if (streamSender != null)
+            streamSender.owe(new Renewal.Notice(nonce, context.sessions().renewalEffort()));
+    }
+
+    @Override
+    public boolean buysPlace(long nonce, long stamp) {
+        return streamSender != null && context.sessions().admitsRenewal(streamSender.session(), nonce, stamp);
+    }
+
+    void onTunnelsChanged() {
+        if (!ended && (streamSender == null ? !sendBuffer.isEmpty() : streamSender.onTunnelsChanged())) wake();
+    }
+
+    /** Without any receipt yet, it is light for one message. */
+    @Override
+    public int sendLimit() {
+        boolean light = context.sendBudget().isLight(peer) && (sendBuffer.isEmpty() || sendBuffer.delivered() > 0);
+        if (light) return MemoryBudget.HIGHEST_LIMIT;
+        return sendBuffer.isEmpty() ? MemoryBudget.NEXT_MESSAGE_LIMIT : MemoryBudget.BASE_LIMIT;
+    }
+
+    @Override
+    public boolean waitsForOurTunnels() {
+        return streamSender != null && streamSender.waitsForOurTunnels();
+    }
+
+    /** Calls {@code StreamListener.onRoom} if the application was waiting for room and there now is some. */
+    @Override
+    public void offerRoom() {
+        if (roomWanted == NO_ROOM_WANTED || !hasRoomFor(roomWanted)) return;
+        roomWanted = NO_ROOM_WANTED;
+        context.listener().onRoom(this);
+    }
+
+    /** For a destination that closes. The END may hold the last receipts. */
+    void sendEndAndForget() {
+        if (streamSender != null) streamSender.sendEndIfOwed();
+        forget();
+    }
+
+    /** Releases the session and table entry of a stream that has ended. */
+    @Override
+    public void forget() {
+        if (forgotten) return;
+        forgotten = true;
+        timer.cancel();
+        place.release();
+        context.streamTable().remove(this);
+        if (streamSender == null) return;
+        streamSender.forget();
+        context.sessions().forget(streamSender.session());
+    }
+
+    private void countBacklog() {
+        int opening = streamSender == null || !streamSender.session().isEstablished() ? Admission.OPENING_BYTES : 0;
+        int unsent = sendBuffer.hasFragment() ? sendBuffer.backlogBytes() + opening : 0;
+        int inTransit = sendBuffer.inTransitBytes() > 0 ? sendBuffer.inTransitBytes() + opening : 0;
+        boolean competes = streamSender == null ? !sendBuffer.isStalled() : streamSender.competesForTunnels();
+        admission.update(
+                sendBuffer.nextMessageBytes(),
+                unsent,
+                inTransit == 0
+                        ? Backlog.Part.NONE
+                        : new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline()));
+    }
+
+    private void weigh() {
+        if (forgotten) return;
+        place.weigh(LEAST_WEIGHT + sendBuffer.weight() + (streamSender == null ? 0 : streamSender.weight()));
+    }
+
+    private boolean onCloves(StreamSender sender, int counter, Cloves cloves) throws Malformed {
+        // For the whole datagram, NO_ROOM outranks NEW, which outranks KNOWN. One without fragments counts as KNOWN.
+        Fate fate = Fate.KNOWN;
+        for (Fragment fragment : cloves.fragments()) {
+            Fate next = receiveBuffer.add(fragment, env.now());
+            if (fate != Fate.NO_ROOM && next != Fate.KNOWN) fate = next;
+        }
+        End last = cloves.end();
+        long before = sendBuffer.delivered();
+        sendBuffer.onReceipts(
+                last != null
+                        ? last.receipts()
+                        : cloves.ack() != null ? cloves.ack().receipts() : 0);
+        long after = sendBuffer.delivered();
+        if (after > before && last != null) deliveredAs = last.kind();
+        else if (after > before && cloves.ack() != null)
+            deliveredAs = cloves.ack().kind();
+        long acknowledged = sendBuffer.bytesAcknowledged();
+        sender.onCloves(counter, cloves, fate);
+        if (after > before || sendBuffer.bytesAcknowledged() > acknowledged)
+            context.admission().onArrived();
+        if (after > before) sender.onDelivered();
+        if (after > before || fate == Fate.NEW) place.onUsed();
+        if (cloves.renewal() != null) onRenewal(sender, cloves.renewal());
+        lookups.onPeerHeard();
+        wake();
+        if (last != null) end(last.reason(), last.handedOver(), false);
+        for (long seq = before; seq < after; seq++) context.listener().onDelivered(this, seq);
+        return fate != Fate.NO_ROOM;
+    }
+
+    private void onRenewal(StreamSender sender, Renewal renewal) {
+        switch (renewal) {
+            case Renewal.Stamp(long stamp) ->
+                context.streamTable().acceptedPlaces.onStamp(this, stamp);
+            case Renewal.Notice(long nonce, int effort) -> {
+                boolean worthIt = effort <= PreKey.AFFORDABLE_EFFORT && place.idleMillis() < RENEW_WITHIN_MILLIS;
+                if (sender.isResponder() || !worthIt) return;
+                context.sessions()
+                        .startRenewal(sender.session(), nonce, effort, stamp -> sender.owe(new Renewal.Stamp(stamp)));
+            }
+        }
+    }
+
+    private void onSameIncarnation(StreamSender sender, LeaseSet found) {
+        version = Math.max(version, found.version());
+        context.sessions().startProofOfWork(sender.session(), found);
+        sender.onLookedUp(found);
+    }
+
+    /**
+     * Promise 1 rests on this. A new incarnation does not know what the old one read, so messages are sent to it only
+     * if nothing was sent to the old one. Comparing times would save a few more, but not if a clock is wrong.
+     */
+    private void onOtherIncarnation(StreamSender sender, LeaseSet found) {
+        if (!sender.mayBeKnownToPeer()) {
+            open(found);
+        } else if (isNewerThanOurPeer(found)) {
+            context.admission().onPeerRestarted(peer);
+            end(Reason.PEER_RESTARTED, NOT_KNOWN, false);
+        }
+    }
+
+    /**
+     * Versions do not always tell: a responder may have seen none, and they can fall at a restart after the clocks went
+     * back. The stream then waits until lookups can no longer be stale.
+     */
+    private boolean isNewerThanOurPeer(LeaseSet found) {
+        return (version != NO_VERSION && found.version() > version) || env.now() - boundAt > STALE_LOOKUP_MILLIS;
+    }
+
+    private void open(LeaseSet found) {
+        try {
+            GarlicSession session = context.sessions().open(peer, found, this);
+            if (streamSender != null) {
+                streamSender.stop(new End(Reason.PEER_RESTARTED, 0, 0));
+                context.sessions().forget(streamSender.session());
+            }
+            streamSender =
+                    new StreamSender(env, context.scheduler(), this, session, sendBuffer, receiveBuffer, conflicts);
+            streamSender.onLookedUp(found);
+            incarnation = found.incarnation();
+            boundAt = env.now();
+            version = found.version();
+        } catch (Malformed _) {
+            end(Reason.BAD_ADDRESS, NOT_KNOWN, false);
+        }
+    }
+
+    /** Does all that is due. It runs after every {@link #wake}, and so for each send and arrival, and at deadlines. */
+    private void advance() {
+        if (ended) {
+            forget();
+            return;
+        }
+
+        if (env.now() >= givesUpAt()) abort(whyGivingUp());
+        if (sendBuffer.delivered() >= MAX_MESSAGES
+                || (streamSender != null && streamSender.session().isNearlyOutOfCounters())) {
+            abort(Reason.NO_CAPACITY);
+        }
+        handOver();
+        offerRoom();
+        // This is the orderly close too: no message is left to fail.
+        if (closing && sendBuffer.isEmpty()) abort(Reason.STREAM_CLOSED);
+        if (ended) return;
+        if (streamSender != null) streamSender.advance();
+        if (streamSender == null ? !sendBuffer.isEmpty() : streamSender.wantsLookup()) {
+            lookups.ask(peer, version, !sendBuffer.isEmpty(), streamSender != null && streamSender.owesLeases(), this);
+        }
+        if (streamSender != null && streamSender.takeRecheck()) {
+            lookups.askNow(peer, streamSender.isBarred() ? version : NO_VERSION, this);
+        }
+        rearm();
+    }
+
+    /** Gives the application each whole message in order, unless its sender may already have reported it failed. */
+    private void handOver() {
+        try {
+            for (MessageFrame frame;
+                    !ended && env.time().isSynchronised() && (frame = receiveBuffer.next()) != null; ) {
+                long left = Math.min(frame.deadline() - env.time().latest(), MessageFrame.FAIL_AFTER_MILLIS);
+                if (left <= 0) {
+                    abort(Reason.TIMEOUT);
+                    return;
+                }
+                long seq = receiveBuffer.handedOver();
+                receiveBuffer.onHandedOver();
+                knownToListener = true;
+                context.listener().onMessage(this, seq, frame.message(), env.now() + left);
+            }
+        } catch (Malformed _) {
+            abort(Reason.STREAM_CLOSED);
+        }
+    }
+
+    private long givesUpAt() {
+        long at = Math.min(sendBuffer.failsAt(), receiveBuffer.expiresAt());
+        if (!knownToListener) at = Math.min(at, began + OUTCOME_WITHIN_MILLIS);
+        return streamSender == null ? at : Math.min(at, streamSender.givesUpAt());
+    }
+
+    private Reason whyGivingUp() {
+        return streamSender != null && streamSender.isPeerFull() ? Reason.PEER_FULL : Reason.TIMEOUT;
+    }
+
+    private long nextTimeout() {
+        long nextTimeout = Math.min(givesUpAt(), lookups.nextTimeout());
+        return Math.min(nextTimeout, streamSender == null ? Timers.NEVER : streamSender.nextTimeout());
+    }
+
+    /** Messages from {@code neverHandedOver} on are known not to have reached the peer's application. */
+    private void end(Reason reason, long neverHandedOver, boolean tellPeer) {
+        if (ended) return;
+        ended = true;
+        List<SendBuffer.Failure> failures = sendBuffer.failAll(neverHandedOver);
+        receiveBuffer.clear(env.now());
+        context.streamTable().onEnded(this);
+        context.sendBudget().onEnded(this);
+        admission.close();
+        boolean tells = tellPeer && streamSender != null && streamSender.mayBeKnownToPeer();
+        if (streamSender != null) {
+            streamSender.stop(
+                    new End(reason, receiveBuffer.receipts(), receiveBuffer.receiptKind(), receiveBuffer.handedOver()));
+            context.sessions().stopWork(streamSender.session());
+        }
+        // Linger, like TCP's TIME-WAIT: a peer that awaits an outcome will ask again if the END is lost.
+        boolean lingers = tells && (receiveBuffer.handedOver() > 0 || !knownToListener);
+        if (streamSender != null && tells) {
+            // A peer can end streams as fast as it opens them, so their ENDs must not pass a queue of other answers.
+            if (lingers && context.scheduler().areAcksQueuing()) streamSender.oweEnd();
+            else streamSender.sendEnd();
+        }
+        if (lingers) linger();
+        else forget();
+        if (!knownToListener) return;
+        env.timers().defer(() -> {
+            for (SendBuffer.Failure failure : failures) {
+                context.listener().onFailed(this, failure.seq(), failure.outcome(), reason);
+            }
+            context.listener().onClosed(this, reason);
+        });
+    }
+
+    private void linger() {
+        place.release();
+        place = context.streamTable().lingeringPlaces.placeFor(this);
+        weigh();
+        timer.after(OUTCOME_WITHIN_MILLIS);
+    }
+}

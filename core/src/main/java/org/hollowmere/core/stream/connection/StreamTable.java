@@ -1,0 +1,93 @@
+package org.hollowmere.core.stream.connection;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.SharedBuffer;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.stream.memory.AcceptedPlaces;
+import org.hollowmere.core.stream.memory.Occupant;
+import org.hollowmere.core.stream.memory.StreamMemory;
+import org.hollowmere.core.stream.memory.StreamPlaces;
+import org.hollowmere.core.stream.schedule.StreamEnvironment;
+import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.Lease;
+
+/** A destination's streams: the open ones, and ended ones that linger to repeat END. */
+final class StreamTable {
+    /** Among more streams than this, abandoned ones time out quickly. */
+    private static final int MANY = 1_024;
+
+    private record Found(long incarnation, List<Lease> leases) {}
+
+    private final LinkedHashSet<StreamConnection> open = new LinkedHashSet<>(2);
+    private final LinkedHashSet<StreamConnection> lingering = new LinkedHashSet<>(2);
+    private final ExpiringMap<Address, Found> lastFound;
+
+    /** Apart from the application's own, which strangers therefore cannot push out. */
+    final AcceptedPlaces acceptedPlaces;
+
+    final StreamPlaces connectedPlaces;
+
+    /** A peer that missed the END of a stream which loses its place here times out. */
+    final StreamPlaces lingeringPlaces;
+
+    StreamTable(StreamEnvironment env, StreamMemory memory) {
+        Timers timers = env.timers();
+        this.lastFound = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
+        this.acceptedPlaces = new AcceptedPlaces(timers, env.random(), memory);
+        this.connectedPlaces =
+                new StreamPlaces(timers, memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
+        this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, new SharedBuffer(0), Occupant::forget);
+    }
+
+    boolean isFilling() {
+        return count() > MANY;
+    }
+
+    int count() {
+        return open.size();
+    }
+
+    List<StreamConnection> open() {
+        return List.copyOf(open);
+    }
+
+    void add(StreamConnection stream) {
+        open.add(stream);
+    }
+
+    /**
+     * When one stream's lookup shows a restart, tells the other streams to that peer, so that they need not time out.
+     */
+    void onFound(Address peer, LeaseSet found) {
+        Found before = lastFound.get(peer);
+        lastFound.put(peer, new Found(found.incarnation(), found.leases()));
+        if (before == null || before.incarnation == found.incarnation()) return;
+        for (StreamConnection stream : open())
+            if (stream.peer().equals(peer) && stream.hasSession()) stream.learn(found);
+    }
+
+    /** The leases that any stream's lookup has lately found for this incarnation of the peer. */
+    List<Lease> leasesFound(Address peer, long incarnation) {
+        Found found = lastFound.get(peer);
+        return found != null && found.incarnation == incarnation ? found.leases : List.of();
+    }
+
+    void onEnded(StreamConnection stream) {
+        open.remove(stream);
+        acceptedPlaces.onEnded(stream);
+        lingering.add(stream);
+    }
+
+    void remove(StreamConnection stream) {
+        lingering.remove(stream);
+    }
+
+    void forgetEnded() {
+        while (!lingering.isEmpty()) lingering.getFirst().sendEndAndForget();
+    }
+}

@@ -1,0 +1,80 @@
+package org.hollowmere.core.stream.memory;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.wire.MessageFrame;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * The memory for a destination's outgoing messages, and the streams that wait for it.
+ *
+ * <p>A message holds its memory until its receipt, which a hostile peer never sends. So the highest limit is kept for
+ * <i>light</i> peers, which hold little, and no one peer can reach it. If many names have, then the streams that take
+ * their data too slowly are ended, as soon as a light peer waits.
+ */
+public final class SendBudget {
+    private static final int LIGHT_PEER_BYTES = 256 << 10;
+    private static final long ROOM_CHECK_MILLIS = 50;
+    private static final int MAX_PASSED_OVER = 64;
+
+    private final MemoryBudget<Occupant> memory;
+
+    /** They wait apart, so that they never queue behind the many streams of one peer. */
+    private final LinkedHashSet<Occupant> lightWaiting = new LinkedHashSet<>(2);
+
+    private final LinkedHashSet<Occupant> othersWaiting = new LinkedHashSet<>(2);
+    private final Timer roomCheck;
+
+    public SendBudget(Timers timers, FairPool<Occupant> pool) {
+        this.memory = new MemoryBudget<>(pool);
+        this.roomCheck = timers.timer(this::offerRoom);
+    }
+
+    public MemoryBudget<Occupant> memory() {
+        return memory;
+    }
+
+    public boolean isLight(Address peer) {
+        return memory.heldBy(peer) < LIGHT_PEER_BYTES;
+    }
+
+    public void await(Occupant stream) {
+        (stream.sendLimit() == MemoryBudget.HIGHEST_LIMIT ? lightWaiting : othersWaiting).add(stream);
+        if (!roomCheck.isSet()) roomCheck.after(ROOM_CHECK_MILLIS);
+    }
+
+    public void onEnded(Occupant stream) {
+        lightWaiting.remove(stream);
+        othersWaiting.remove(stream);
+    }
+
+    private void offerRoom() {
+        if (!lightWaiting.isEmpty() && !memory.hasRoom(MemoryBudget.HIGHEST_LIMIT)) evictSlowest();
+        offerRoom(lightWaiting);
+        offerRoom(othersWaiting);
+    }
+
+    private void evictSlowest() {
+        // Below the limit by more than one message, so that a queue of short ones does not need a turn for each.
+        int target = MemoryBudget.HIGHEST_LIMIT - MessageFrame.MAX_SIZE;
+        for (Occupant stream : memory.overdue(MemoryBudget.HIGHEST_LIMIT)) {
+            if (memory.hasRoom(target)) return;
+            if (!stream.waitsForOurTunnels()) stream.abort(Reason.PEER_FULL);
+        }
+    }
+
+    /** A stream that still has no room is added again at the back of a queue. */
+    private void offerRoom(SequencedSet<Occupant> waiting) {
+        int passedOver = 0;
+        for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && passedOver < MAX_PASSED_OVER; left--) {
+            Occupant stream = waiting.removeFirst();
+            if (!memory.hasRoom(stream.sendLimit())) passedOver++;
+            stream.offerRoom();
+        }
+        if (!waiting.isEmpty() && !roomCheck.isSet()) roomCheck.after(ROOM_CHECK_MILLIS);
+    }
+}

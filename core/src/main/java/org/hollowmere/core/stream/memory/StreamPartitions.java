@@ -1,0 +1,78 @@
+package org.hollowmere.core.stream.memory;
+
+import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.env.MemoryPlan.Use;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * Gives each published address memory of its own. Whoever fills a shared pool through some addresses sees the limits of
+ * the others fall, and so learns that they are on one router. The parts never change, since their size would tell how
+ * many are in use.
+ *
+ * <p>This is for unlisted routers, since the parts take the memory that others need for tunnels and records.
+ */
+public final class StreamPartitions {
+    /** So much of each part is left for the windows of its byte streams. */
+    public static final long WINDOW_BYTES = 8 << 20;
+
+    /** Two directions at a destination's highest limit, and as much again as one of them for its streams and handshakes. */
+    private static final long SMALLEST_PART = WINDOW_BYTES + 3L * MemoryBudget.HIGHEST_LIMIT;
+
+    /** What its callers may take of a part's streams. The rest is for those that it opens. */
+    private static final double SHARE_OF_ONE_KIND = 7 / 8.0;
+
+    private final Timers timers;
+    private final StreamMemory common;
+    private final int parts;
+    /** Without its windows. */
+    private final long partBytes;
+
+    /** @param addresses how many may be published; 0 for any number, which then all share */
+    public StreamPartitions(Timers timers, MemoryPlan plan, int addresses) {
+        this.timers = timers;
+        parts = Math.min(addresses, mostAddresses(plan));
+        partBytes = Math.max(divided(plan) / Math.max(1, parts) - WINDOW_BYTES, WINDOW_BYTES);
+        common = parts == 0
+                ? new StreamMemory(timers, plan)
+                : new StreamMemory(
+                        timers,
+                        commonStreamBytes(plan),
+                        plan.bytes(Use.MESSAGES),
+                        plan.bytes(Use.HANDSHAKES) / 4,
+                        StreamMemory.UNDER_HALF);
+    }
+
+    public static int mostAddresses(MemoryPlan plan) {
+        return Math.clamp(divided(plan) / SMALLEST_PART, 1, Integer.MAX_VALUE);
+    }
+
+    /** What the parts have together: all that the common pool does not. */
+    private static long divided(MemoryPlan plan) {
+        return plan.bytes(Use.TUNNELS)
+                + plan.bytes(Use.RECORDS)
+                + plan.bytes(Use.STREAMS)
+                - commonStreamBytes(plan)
+                + plan.bytes(Use.HANDSHAKES) / 4 * 3;
+    }
+
+    /** No crowd can call an unpublished destination. */
+    private static long commonStreamBytes(MemoryPlan plan) {
+        return Math.min(plan.bytes(Use.STREAMS) / 2, plan.heapBytes() / 16);
+    }
+
+    public StreamMemory forUnpublished() {
+        return common;
+    }
+
+    /** Refuses if as many are {@code open} as were declared, or as the heap has room for. */
+    public StreamMemory forPublished(long open) throws Refused {
+        if (parts == 0) return common;
+        if (open >= parts) throw new Refused(Reason.NO_CAPACITY);
+        long mostUsable = 2L * MemoryBudget.HIGHEST_LIMIT + OverflowMemory.MOST_BYTES;
+        long messages = Math.min(partBytes * 3 / 4, mostUsable);
+        long rest = partBytes - messages;
+        return new StreamMemory(timers, rest * 3 / 4, messages, rest / 4, SHARE_OF_ONE_KIND);
+    }
+}

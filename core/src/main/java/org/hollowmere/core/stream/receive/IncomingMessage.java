@@ -1,0 +1,86 @@
+package org.hollowmere.core.stream.receive;
+
+import org.hollowmere.core.stream.memory.MemoryBudget;
+import org.hollowmere.core.stream.wire.Fragment;
+import org.hollowmere.core.stream.wire.MessageFrame;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+
+/** One incoming message, from its first fragment until the application acknowledges it. */
+final class IncomingMessage {
+    private static final byte[][] HANDED_OVER = {};
+
+    final long firstSeen;
+    final int size;
+    private byte[][] fragments;
+    private int missingBytes;
+    private boolean reserved;
+    private boolean forfeited;
+
+    /** The part of its charge that is in the {@code OverflowMemory}. */
+    int overflowed;
+
+    IncomingMessage(long firstSeen, int size) {
+        this.firstSeen = firstSeen;
+        this.size = size;
+        this.fragments = new byte[Fragment.count(size)][];
+        this.missingBytes = size;
+    }
+
+    boolean isReserved() {
+        return reserved;
+    }
+
+    /**
+     * Charges its full size, so that it can always be completed, if that much has arrived and it has not had its
+     * chance.
+     */
+    void reserveIfPaid(int downPayment) {
+        if (!forfeited && size - missingBytes >= downPayment) reserved = true;
+    }
+
+    boolean hasForfeited() {
+        return forfeited;
+    }
+
+    boolean isWhole() {
+        return missingBytes == 0;
+    }
+
+    boolean has(Fragment fragment) throws Malformed {
+        if (fragment.frameSize() != size) throw new Malformed("a message changed its size");
+        return fragments[fragment.index()] != null;
+    }
+
+    void add(Fragment fragment) {
+        assert fragments[fragment.index()] == null;
+        fragments[fragment.index()] = fragment.bytes();
+        missingBytes -= fragment.bytes().length;
+        assert missingBytes >= 0;
+    }
+
+    /** The bytes that it counts against the destination's memory budget. */
+    int charge() {
+        if (reserved || isWhole()) return MemoryBudget.costOf(size);
+        return MemoryBudget.costOf(Math.min(size, size - missingBytes + Integer.BYTES * fragments.length));
+    }
+
+    /** From now on it is charged only for the fragments received. Returns the number of bytes freed. */
+    int giveUpReservation() {
+        int before = charge();
+        forfeited |= reserved;
+        reserved = false;
+        return before - charge();
+    }
+
+    MessageFrame frame() throws Malformed {
+        if (fragments.length == 1) return MessageFrame.read(fragments[0]);
+        var whole = new WireWriter(size);
+        for (byte[] fragment : fragments) whole.bytes(fragment);
+        return MessageFrame.read(whole.toBytes());
+    }
+
+    void onHandedOver() {
+        fragments = HANDED_OVER;
+    }
+}

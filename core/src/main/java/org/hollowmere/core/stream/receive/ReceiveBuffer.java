@@ -1,0 +1,220 @@
+package org.hollowmere.core.stream.receive;
+
+import java.util.Objects;
+import java.util.TreeMap;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.stream.memory.MemoryBudget;
+import org.hollowmere.core.stream.memory.Reassembly;
+import org.hollowmere.core.stream.memory.ReceiveBudget;
+import org.hollowmere.core.stream.wire.Fragment;
+import org.hollowmere.core.stream.wire.MessageFrame;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reassembles fragments, and hands each message to the application once and in order. An accepted fragment is never
+ * dropped while the stream lives, since its sender will not resend it.
+ */
+public final class ReceiveBuffer implements Reassembly {
+    private static final int MAX_BYTES = MemoryBudget.STREAM_BYTES + MemoryBudget.costOf(MessageFrame.MAX_SIZE);
+    private static final int SMALL_FRAME = 64 << 10;
+
+    /**
+     * A stream is <i>behind</i> if its fragments arrive too slowly to fill the memory that it holds within this time.
+     */
+    private static final long FILL_WITHIN_MILLIS = 45_000;
+
+    /** The most credit that a stream can build up. It covers the failure of a tunnel. */
+    private static final long MAX_AHEAD_MILLIS = 8_000;
+
+    /** What became of an arriving fragment. {@code KNOWN} is a duplicate. */
+    public enum Fate {
+        NEW,
+        KNOWN,
+        NO_ROOM
+    }
+
+    private final ReceiveBudget receiveBudget;
+    private final Runnable endStream;
+    private final TreeMap<Long, IncomingMessage> messages = new TreeMap<>();
+
+    /** The charge for the messages that have not been handed over, in the usual memory. It is overdue while the stream is behind. */
+    private final FairPool<Reassembly>.Holding waiting;
+
+    /** When the present wait for memory began. One that has starved the stream counts for its next messages too. */
+    private long refusedSince = Timers.NEVER;
+
+    private long refusedAt;
+    private long handedOver;
+    private long receipts;
+    private Receipt receiptKind = Receipt.ACKNOWLEDGED;
+    private int declaredBytes;
+
+    /** {@code endStream} must lead to {@link #clear}. */
+    public ReceiveBuffer(ReceiveBudget receiveBudget, Address peer, Runnable endStream) {
+        this.receiveBudget = receiveBudget;
+        this.endStream = endStream;
+        this.waiting = receiveBudget.holding(peer, this);
+    }
+
+    public long handedOver() {
+        return handedOver;
+    }
+
+    public Receipt receiptKind() {
+        return receiptKind;
+    }
+
+    public void setReceiptKind(Receipt kind) {
+        receiptKind = kind;
+    }
+
+    public long receipts() {
+        return receipts;
+    }
+
+    public Fate add(Fragment fragment, long now) throws Malformed {
+        if (fragment.seq() < handedOver) return Fate.KNOWN;
+        IncomingMessage message = messages.get(fragment.seq());
+        if (message != null && message.has(fragment)) return Fate.KNOWN;
+        if (message == null && !isWithinWindow(fragment)) return Fate.NO_ROOM;
+        if (waiting.amount() == 0) waiting.keepUntil(now + MAX_AHEAD_MILLIS);
+        boolean hasRoom =
+                (message != null && message.isReserved()) || receiveBudget.makeRoom(levelFor(fragment), this, now);
+        if (!hasRoom && !(fragment.seq() == handedOver && overflows(message, now))) return Fate.NO_ROOM;
+        int before = message == null ? 0 : message.charge();
+        if (message == null) {
+            message = new IncomingMessage(now, fragment.frameSize());
+            messages.put(fragment.seq(), message);
+            declaredBytes += MemoryBudget.costOf(message.size);
+        }
+        message.add(fragment);
+        if (hasRoom) message.reserveIfPaid(receiveBudget.downPayment(message.size, now));
+        int more = message.charge() - before;
+        if (hasRoom) {
+            receiveBudget.charge(more);
+            addWaiting(more);
+            if (message.isReserved()) leaveOverflow(message);
+            if (message.isWhole()) receiveBudget.onFinished(message.size - message.overflowed, now);
+            waiting.earn(
+                    FILL_WITHIN_MILLIS * fragment.bytes().length / Math.max(1, waiting.amount()), MAX_AHEAD_MILLIS);
+        } else {
+            receiveBudget.overflow().charge(this, more);
+            message.overflowed += more;
+        }
+        return Fate.NEW;
+    }
+
+    /** The next message, if it is whole. It stays the next until {@link #onHandedOver}. */
+    public @Nullable MessageFrame next() throws Malformed {
+        IncomingMessage message = messages.get(handedOver);
+        return message == null || !message.isWhole() ? null : message.frame();
+    }
+
+    public void onHandedOver() {
+        IncomingMessage message = Objects.requireNonNull(messages.get(handedOver++));
+        assert message.isWhole();
+        message.onHandedOver();
+        if (!isStarved()) refusedSince = Timers.NEVER;
+        receiveBudget.overflow().onFinished(this);
+        addWaiting(message.overflowed - message.charge());
+    }
+
+    /** Records that the application has the messages up to {@code seq}. Returns whether any was newly acknowledged. */
+    public boolean acknowledge(long seq) {
+        long before = receipts;
+        for (; receipts <= seq && receipts < handedOver; receipts++) releaseOldest();
+        return receipts > before;
+    }
+
+    /** The time by which the sender must have failed the oldest message here, and with it the stream. */
+    public long expiresAt() {
+        if (messages.isEmpty()) return Timers.NEVER;
+        return messages.firstEntry().getValue().firstSeen + Stream.OUTCOME_WITHIN_MILLIS;
+    }
+
+    @Override
+    public long behindAt() {
+        return waiting.dueAt();
+    }
+
+    @Override
+    public void forfeitReservations(long now) {
+        receiveBudget.onReservationUnused(giveUpReservations(), now);
+    }
+
+    @Override
+    public void evict() {
+        endStream.run();
+    }
+
+    public void clear(long now) {
+        forfeitReservations(now);
+        receiveBudget.overflow().onFinished(this);
+        while (!messages.isEmpty()) releaseOldest();
+        assert declaredBytes == 0;
+        waiting.set(0);
+    }
+
+    /** The usual memory has no room for the next message. Returns whether the {@code OverflowMemory} has. */
+    private boolean overflows(@Nullable IncomingMessage next, long now) {
+        if (refusedSince == Timers.NEVER || now > refusedAt + ReceiveBudget.STARVED_MILLIS) refusedSince = now;
+        refusedAt = now;
+        // Time spent waiting for a turn does not count against the stream, but it keeps only what has arrived.
+        if (next == null || !next.hasForfeited()) {
+            giveUpReservations();
+            waiting.keepUntil(now + MAX_AHEAD_MILLIS);
+        }
+        return receiveBudget.mayOverflow(now - refusedSince, now)
+                && receiveBudget.overflow().makeRoom(this);
+    }
+
+    /** A message that has got its turn must not be ended for the few fragments that came before it. */
+    private void leaveOverflow(IncomingMessage message) {
+        if (message.overflowed == 0) return;
+        receiveBudget.overflow().onFinished(this);
+        receiveBudget.overflow().release(message.overflowed);
+        receiveBudget.charge(message.overflowed);
+        addWaiting(message.overflowed);
+        message.overflowed = 0;
+    }
+
+    private boolean isStarved() {
+        return refusedAt - ReceiveBudget.STARVED_MILLIS >= refusedSince;
+    }
+
+    /** Returns the number of bytes freed. */
+    private int giveUpReservations() {
+        int unused = 0;
+        for (IncomingMessage message : messages.values()) unused += message.giveUpReservation();
+        receiveBudget.charge(-unused);
+        addWaiting(-unused);
+        return unused;
+    }
+
+    private boolean isWithinWindow(Fragment fragment) {
+        return fragment.seq() < receipts + MemoryBudget.STREAM_MESSAGES
+                && declaredBytes + MemoryBudget.costOf(fragment.frameSize()) <= MAX_BYTES;
+    }
+
+    private int levelFor(Fragment fragment) {
+        if (fragment.seq() > handedOver) return MemoryBudget.BASE_LIMIT;
+        if (Fragment.count(fragment.frameSize()) == 1) return MemoryBudget.HIGHEST_LIMIT;
+        return fragment.frameSize() <= SMALL_FRAME ? MemoryBudget.SMALL_MESSAGE_LIMIT : MemoryBudget.NEXT_MESSAGE_LIMIT;
+    }
+
+    private void addWaiting(int bytes) {
+        waiting.set(waiting.amount() + bytes);
+    }
+
+    private void releaseOldest() {
+        IncomingMessage message = messages.pollFirstEntry().getValue();
+        declaredBytes -= MemoryBudget.costOf(message.size);
+        receiveBudget.charge(message.overflowed - message.charge());
+        receiveBudget.overflow().release(message.overflowed);
+    }
+}

@@ -1,0 +1,75 @@
+package org.hollowmere.core.stream.schedule;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.hollowmere.core.crypto.Address;
+import org.jspecify.annotations.Nullable;
+
+/** The sums of what a destination's streams have accepted in one lane, and have yet to get to their peers. */
+public final class Backlog {
+    /**
+     * One stream's part.
+     *
+     * @param inTransit what has yet to arrive, be it sent or not
+     * @param queued what waits for our own tunnels. It is 0 while the stream waits for its peer, and so takes none of their rate
+     * @param deadline when the message of its next fragment can no longer be handed over
+     */
+    public record Part(int inTransit, int queued, long deadline) {
+        public static final Part NONE = new Part(0, 0, 0);
+    }
+
+    private final Map<Address, Integer> inTransitByPeer = new HashMap<>(2);
+    private final Map<Address, Integer> queuedByPeer = new HashMap<>(2);
+    private final TreeMap<Long, Integer> deadlines = new TreeMap<>();
+    private long inTransit;
+    private long queued;
+
+    void add(Address peer, Part part) {
+        count(peer, part, 1);
+    }
+
+    void remove(Address peer, Part part) {
+        count(peer, part, -1);
+        assert inTransit >= 0 && queued >= 0;
+    }
+
+    long inTransit() {
+        return inTransit;
+    }
+
+    int inTransitTo(Address peer) {
+        return inTransitByPeer.getOrDefault(peer, 0);
+    }
+
+    int peersInTransit() {
+        return inTransitByPeer.size();
+    }
+
+    long queued() {
+        return queued;
+    }
+
+    int peersQueued() {
+        return queuedByPeer.size();
+    }
+
+    /** The first among what is queued, unless {@code other} is sooner. */
+    long firstDeadline(long other) {
+        return deadlines.isEmpty() ? other : Math.min(other, deadlines.firstKey());
+    }
+
+    private void count(Address peer, Part part, int sign) {
+        if (part.inTransit == 0) return;
+        inTransit += (long) sign * part.inTransit;
+        inTransitByPeer.merge(peer, sign * part.inTransit, Backlog::sumUnlessZero);
+        if (part.queued == 0) return;
+        queued += (long) sign * part.queued;
+        queuedByPeer.merge(peer, sign * part.queued, Backlog::sumUnlessZero);
+        deadlines.merge(part.deadline, sign, Backlog::sumUnlessZero);
+    }
+
+    private static @Nullable Integer sumUnlessZero(Integer one, Integer other) {
+        return one + other == 0 ? null : one + other;
+    }
+}

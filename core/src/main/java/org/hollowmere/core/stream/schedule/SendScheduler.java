@@ -1,0 +1,263 @@
+package org.hollowmere.core.stream.schedule;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.FairQueue;
+import org.hollowmere.core.stream.Bottleneck;
+import org.hollowmere.core.stream.schedule.Sender.Progress;
+import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.tunnel.cell.CellFormat;
+import org.hollowmere.core.tunnel.cell.Nack;
+import org.hollowmere.core.tunnel.client.Lane;
+import org.hollowmere.core.tunnel.client.Tunnel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a destination's outbound tunnels among its streams. Data queues here and not in the tunnels, so that an
+ * interactive stream can overtake a bulk transfer, and local queuing is never mistaken for loss.
+ *
+ * <p>It is a fair queue (RFC 8290) of two levels. At the first, ACKs and each {@link Lane} get equal shares of the bytes. ACKs
+ * are small, so they seldom wait, and a standing queue of them cannot starve fragments. At the second, peers take turns.
+ * Fragments go only while a tunnel's congestion window has room. ACKs need none, since their sender's windows clock them.
+ *
+ * <p>Under overload a round of all peers can outlast the 45 s of promise 4. First contacts with peers that have just
+ * started, or that the application keeps asking for, are then one more class at the first level. So they go soon, and a peer that lies about its start starves nobody.
+ */
+public final class SendScheduler {
+    /** A NACK arrives within this time of its datagram. */
+    public static final long NACK_MILLIS = 5_000;
+
+    /** Large enough for a session init and a short first message. */
+    static final int QUANTUM = 4 * CellFormat.MAX_DATAGRAM;
+
+    static final long STANDING_QUEUE_MILLIS = 500;
+
+    private static final long PEER_LIFETIME_MILLIS = 60_000;
+
+    static final int MAX_PEERS = 1024;
+    private static final int MAX_RECENT_SENDS = 1024;
+    private static final int MAX_PASSED_OVER = 64;
+
+    private enum Traffic {
+        URGENT,
+        ANSWERS,
+        CONVERSATIONS,
+        TRANSFERS
+    }
+
+    private record Send(long target, Sender stream, long at) {}
+
+    private final StreamEnvironment env;
+    private final StreamRtt roundTrips = new StreamRtt();
+    private final ArrayDeque<Send> recentSends = new ArrayDeque<>(2);
+    private final AnswerQueue urgent = new AnswerQueue();
+    private final AnswerQueue answering = new AnswerQueue();
+    private final ExpiringMap<Address, PeerFlow> peers;
+    private final LaneQueue conversations;
+    private final LaneQueue transfers;
+    private final FairQueue<Traffic> classes;
+    private final FairQueue.Flow<Traffic> urgentClass = new FairQueue.Flow<>(Traffic.URGENT);
+    private final FairQueue.Flow<Traffic> answerClass = new FairQueue.Flow<>(Traffic.ANSWERS);
+    private final FairQueue.Flow<Traffic> conversationClass = new FairQueue.Flow<>(Traffic.CONVERSATIONS);
+    private final FairQueue.Flow<Traffic> transferClass = new FairQueue.Flow<>(Traffic.TRANSFERS);
+    private int bytesInTurn;
+    private long answeringSince;
+    private boolean scheduled;
+    private @Nullable Bottleneck lastBottleneck;
+    private long heldBackAt;
+
+    public SendScheduler(StreamEnvironment env) {
+        this.env = env;
+        this.peers = new ExpiringMap<>(env.timers(), PEER_LIFETIME_MILLIS, MAX_PEERS);
+        this.conversations = new LaneQueue(env.timers());
+        this.transfers = new LaneQueue(env.timers());
+        this.classes = new FairQueue<>(env.timers(), CellFormat.MAX_DATAGRAM);
+    }
+
+    /** Round trips of all streams, as a first guess for a new one. */
+    public StreamRtt roundTrips() {
+        return roundTrips;
+    }
+
+    public PeerFlow flowTo(Address address) {
+        PeerFlow peer = peers.get(address);
+        if (peer == null) peer = new PeerFlow(env.timers(), roundTrips, this::activate);
+        peers.put(address, peer);
+        return peer;
+    }
+
+    /** Queues a stream that owes an acknowledgement, or needs one. */
+    public void requestAnswer(Sender stream) {
+        if (answering.isEmpty()) answeringSince = env.now();
+        answering.add(stream);
+        resume();
+    }
+
+    /** Newest first, since a stream that has waited may hold leases that its peer has replaced since. */
+    public void requestUrgently(Sender stream) {
+        urgent.addAheadOfSiblings(stream);
+        resume();
+    }
+
+    public boolean areAcksQueuing() {
+        return !answering.isEmpty() && env.now() - answeringSince >= STANDING_QUEUE_MILLIS;
+    }
+
+    /** Queues a stream that has fragments to send. One that is already queued keeps its position. */
+    public void request(Sender stream, ReadyQueue peer) {
+        peer.add(stream);
+        activate(peer);
+    }
+
+    public void remove(Sender stream) {
+        urgent.remove(stream);
+        answering.remove(stream);
+    }
+
+    public void withdraw(Sender stream, ReadyQueue peer) {
+        peer.remove(stream);
+        lane(peer.lane).update(peer);
+    }
+
+    public void resume() {
+        if (scheduled) return;
+        scheduled = true;
+        env.timers().defer(this::run);
+    }
+
+    /** Charges a datagram to its peer's turn. Bare ACKs are not charged. */
+    public void charge(ReadyQueue peer, int bytes) {
+        lane(peer.lane).onSent(peer, bytes);
+    }
+
+    /** What the windows of a lane carry. A destination that has no tunnel is about to get some, and is limited only where there were queues. */
+    double allowedPerSecond(Lane lane) {
+        double sum = 0;
+        for (Tunnel.Outbound tunnel : env.tunnels().outbound())
+            sum += tunnel.window(lane).bytesPerSecond();
+        return sum == 0 && !env.load().wasCongested() ? Double.POSITIVE_INFINITY : sum;
+    }
+
+    /** The same, or less if the lane has been seen to send less. Two of the smallest tunnels reserve a datagram a second. */
+    double bytesPerSecond(Lane lane) {
+        return Math.min(allowedPerSecond(lane), Math.max(lane(lane).bytesPerSecond(), CellFormat.MAX_DATAGRAM));
+    }
+
+    double bytesPerSecondTo(Address address) {
+        PeerFlow peer = peers.get(address);
+        return peer == null ? Double.POSITIVE_INFINITY : peer.bytesPerSecond();
+    }
+
+    /** Why our own tunnels carry no more. They report a queue for our own line as they do one at a relay. */
+    Bottleneck ownBottleneck() {
+        boolean reported = env.load().wasCongested()
+                || env.tunnels().outbound().stream().anyMatch(tunnel -> tunnel.queueDelayMillis() > 0);
+        return reported && !env.tunnels().isUplinkBacklogged() ? Bottleneck.RELAYS : Bottleneck.LINE;
+    }
+
+    public void onHeldBack(Bottleneck bottleneck) {
+        lastBottleneck = bottleneck;
+        heldBackAt = env.now();
+    }
+
+    /** What has kept messages waiting in the last few seconds, if anything has. */
+    public @Nullable Bottleneck bottleneck() {
+        if (conversations.isStanding() || transfers.isStanding()) return ownBottleneck();
+        return env.now() - heldBackAt < NACK_MILLIS ? lastBottleneck : null;
+    }
+
+    public void onSent(Sender stream, long target, int bytes) {
+        bytesInTurn += bytes;
+        long now = env.now();
+        while (!recentSends.isEmpty()
+                && (recentSends.size() >= MAX_RECENT_SENDS || now - recentSends.element().at > NACK_MILLIS)) {
+            recentSends.remove();
+        }
+        Send last = recentSends.peekLast();
+        if (last != null && last.target == target && last.stream.equals(stream)) recentSends.removeLast();
+        recentSends.add(new Send(target, stream, now));
+    }
+
+    /** Passes a NACK to the streams that recently sent to its lease. */
+    public void onNack(long target, Nack nack, long waitMillis) {
+        recentSends.stream()
+                .filter(send -> send.target == target && env.now() - send.at <= NACK_MILLIS)
+                .map(Send::stream)
+                .distinct()
+                .toList()
+                .forEach(sender -> sender.onNack(target, nack, waitMillis));
+    }
+
+    private LaneQueue lane(Lane lane) {
+        return lane == Lane.TRANSFERS ? transfers : conversations;
+    }
+
+    private void activate(ReadyQueue peer) {
+        peer.retry();
+        lane(peer.lane).update(peer);
+        resume();
+    }
+
+    private boolean canSend() {
+        return env.time().isSynchronised()
+                && !env.tunnels().inbound().isEmpty()
+                && !env.tunnels().outbound().isEmpty();
+    }
+
+    private void run() {
+        if (canSend()) sendWhileThereIsRoom();
+        scheduled = false;
+    }
+
+    private void sendWhileThereIsRoom() {
+        List<Sender> urgentPassedOver = new ArrayList<>(0);
+        List<Sender> answersPassedOver = new ArrayList<>(0);
+        while (true) {
+            boolean open = isAnyWindowOpen(Lane.CONVERSATIONS);
+            classes.setActive(urgentClass, open && !urgent.isEmpty() && urgentPassedOver.size() < MAX_PASSED_OVER);
+            classes.setActive(answerClass, !answering.isEmpty() && answersPassedOver.size() < MAX_PASSED_OVER);
+            classes.setActive(conversationClass, open && conversations.hasCandidate());
+            classes.setActive(transferClass, transfers.hasCandidate() && (open || isAnyWindowOpen(Lane.TRANSFERS)));
+            FairQueue.Flow<Traffic> turn = classes.next();
+            if (turn == null || !hasRoom()) break;
+            bytesInTurn = 0;
+            switch (turn.owner()) {
+                case URGENT -> sendUrgent(urgentPassedOver);
+                case ANSWERS -> sendAnswer(answersPassedOver);
+                case CONVERSATIONS -> conversations.serveNext();
+                case TRANSFERS -> transfers.serveNext();
+            }
+            classes.onSent(turn, bytesInTurn);
+        }
+        urgentPassedOver.reversed().forEach(urgent::addFirst);
+        answersPassedOver.reversed().forEach(answering::addFirst);
+        conversations.endRound();
+        transfers.endRound();
+    }
+
+    private void sendUrgent(List<Sender> passedOver) {
+        Sender next = urgent.removeFirst();
+        if (next.sendUrgent() == Progress.NO_ROOM) passedOver.add(next);
+    }
+
+    private void sendAnswer(List<Sender> passedOver) {
+        Sender next = answering.removeFirst();
+        if (next.sendAnswer() == Progress.NO_ROOM) passedOver.add(next);
+    }
+
+    private boolean isAnyWindowOpen(Lane lane) {
+        for (Tunnel.Outbound tunnel : env.tunnels().outbound()) {
+            if (tunnel.window(lane).hasRoom()) return true;
+        }
+        return false;
+    }
+
+    private boolean hasRoom() {
+        for (Tunnel.Outbound tunnel : env.tunnels().outbound()) {
+            if (tunnel.hasRoom()) return true;
+        }
+        return false;
+    }
+}

@@ -1,0 +1,91 @@
+package org.hollowmere.core.stream.send;
+
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.stream.schedule.SendScheduler;
+import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.client.Tunnel;
+
+/** One of our outbound tunnels and one of the peer's leases, with what a stream has learnt of the pair. */
+final class Route {
+    private static final long STRIKES_LAST_MILLIS = 20_000;
+
+    private static final int MAX_STRIKES = 4;
+
+    final Tunnel.Outbound tunnel;
+    Lease lease;
+    long nackTarget;
+    int inFlight;
+    int handshakeAttempt = -1;
+    int roundTrip;
+    int highestArrived = -1;
+    long lastUsed;
+    long busyAt = Long.MIN_VALUE;
+    long lastArrival = Long.MIN_VALUE;
+    long backoffUntil = Long.MIN_VALUE;
+
+    private long gatewayDelay;
+    private long delayedAt;
+    private int strikes;
+    private long struckAt;
+
+    Route(Tunnel.Outbound tunnel, Lease lease, long nackTarget, long now) {
+        this.tunnel = tunnel;
+        this.lease = lease;
+        this.nackTarget = nackTarget;
+        this.lastUsed = now;
+    }
+
+    /**
+     * Compares endpoints too, since the anonymity rules depend on subnets and a peer can put any endpoint in a lease.
+     */
+    static boolean isSame(Lease one, Lease other) {
+        return one.id() == other.id()
+                && one.gateway().id().equals(other.gateway().id())
+                && one.gateway().endpoint().equals(other.gateway().endpoint());
+    }
+
+    Contact gateway() {
+        return lease.gateway();
+    }
+
+    boolean uses(Tunnel.Outbound other) {
+        return tunnel.equals(other);
+    }
+
+    /** Whether its gateway or a hop of its tunnel has recently reported a queue. */
+    boolean isCongested(long now) {
+        return gatewayDelay(now) > 0 || tunnel.queueDelayMillis() > 0;
+    }
+
+    long gatewayDelay(long now) {
+        return now - delayedAt < SendScheduler.NACK_MILLIS ? gatewayDelay : 0;
+    }
+
+    void onQueueAtGateway(long millis, long now) {
+        gatewayDelay = Math.max(1, millis);
+        delayedAt = now;
+    }
+
+    /** The number of recent failures since it last worked. */
+    int strikes(long now) {
+        return now - struckAt < STRIKES_LAST_MILLIS ? strikes : 0;
+    }
+
+    void strike(long now) {
+        strikes = Math.min(strikes(now) + 1, MAX_STRIKES);
+        struckAt = now;
+    }
+
+    /** Backs off from this lease after a NACK. */
+    void backOff(long now, long millis) {
+        if (now < backoffUntil) return;
+        strike(now);
+        backoffUntil = now + millis;
+    }
+
+    void onArrived(int counter, long now) {
+        strikes = 0;
+        highestArrived = Math.max(highestArrived, counter);
+        lastArrival = now;
+    }
+}

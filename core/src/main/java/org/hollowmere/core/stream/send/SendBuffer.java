@@ -1,0 +1,367 @@
+package org.hollowmere.core.stream.send;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.flow.RateMeter;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.memory.MemoryBudget;
+import org.hollowmere.core.stream.memory.Occupant;
+import org.hollowmere.core.stream.schedule.StreamEnvironment;
+import org.hollowmere.core.stream.wire.Fragment;
+import org.hollowmere.core.stream.wire.MessageFrame;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that a stream has accepted and that have no outcome yet, and which of their fragments to send next. */
+public final class SendBuffer {
+
+    /** This many unsent bytes are allowed whatever the stream's measured throughput. */
+    private static final int MIN_BACKLOG = 256 << 10;
+
+    /** Longer than a lookup, or the wait for a retry in a congested network. */
+    private static final long STALLED_MILLIS = 10_000;
+
+    /** For each message, and each fragment's record, in arrays that double and never shrink. */
+    private static final int SLOT_BYTES = 16;
+
+    private static final Comparator<Slice> OLDEST_FIRST =
+            Comparator.<Slice>comparingLong(slice -> slice.entry.seq).thenComparingInt(slice -> slice.index);
+
+    /** How far a stream is ahead of the rate that would send all its messages before their deadline. */
+    private enum Credit {
+        /** A stranger may have opened it. At first it has a round trip, and at most the failure of a tunnel. */
+        ACCEPTED(2_000, 8_000),
+        /** The application chose this peer, which may need a lookup, or be slow to read. */
+        CONNECTED(20_000, 20_000);
+
+        final long firstMillis;
+        final long maxMillis;
+
+        Credit(long firstMillis, long maxMillis) {
+            this.firstMillis = firstMillis;
+            this.maxMillis = maxMillis;
+        }
+    }
+
+    public record Failure(long seq, Outcome outcome) {}
+
+    private static final class Entry {
+        final long seq;
+
+        /** Null once it is settled, since records of lost datagrams still refer to this entry. */
+        @Nullable
+        Message message;
+
+        final long acceptedAt;
+        final long jumpedBefore;
+        final int size;
+
+        @Nullable
+        MessageFrame frame;
+
+        int fragmentsSent;
+        int arrivedBytes;
+        boolean settled;
+
+        Entry(long seq, Message message, long acceptedAt, long jumpedBefore) {
+            this.seq = seq;
+            this.message = message;
+            this.acceptedAt = acceptedAt;
+            this.jumpedBefore = jumpedBefore;
+            this.size = MessageFrame.sizeOf(message);
+        }
+
+        boolean isAllSent() {
+            return fragmentsSent == Fragment.count(size);
+        }
+    }
+
+    /** A fragment that has been sent at least once. */
+    static final class Slice {
+        private final Entry entry;
+        private final int index;
+        private int copiesInFlight;
+        private boolean arrived;
+
+        private Slice(Entry entry, int index) {
+            this.entry = entry;
+            this.index = index;
+        }
+
+        boolean isNeeded() {
+            return !arrived && !entry.settled;
+        }
+
+        boolean isSettled() {
+            return entry.settled;
+        }
+
+        int fragmentsInMessage() {
+            return Fragment.count(entry.size);
+        }
+    }
+
+    private final StreamEnvironment env;
+    private final MemoryBudget<Occupant> memory;
+    private final FairPool<Occupant>.Holding holding;
+    private final Credit credit;
+    /** Every message without an outcome, sent or not. Those with fragments never sent are also in {@link #unsent}. */
+    private ArrayDeque<Entry> waiting = new ArrayDeque<>(1);
+
+    private ArrayDeque<Entry> unsent = new ArrayDeque<>(1);
+    private PriorityQueue<Slice> lost = new PriorityQueue<>(1, OLDEST_FIRST);
+    private final RateMeter arrivedBytes = new RateMeter(10_000);
+    private long nextSeq;
+    private long bytesAcknowledged;
+    private long arrivedAt = Long.MIN_VALUE;
+    private int bytes;
+    private int unsentBytes;
+    private int inTransitBytes;
+    private int mostSlots;
+
+    public SendBuffer(
+            StreamEnvironment env,
+            MemoryBudget<Occupant> memory,
+            FairPool<Occupant>.Holding holding,
+            boolean accepted) {
+        this.env = env;
+        this.memory = memory;
+        this.holding = holding;
+        this.credit = accepted ? Credit.ACCEPTED : Credit.CONNECTED;
+    }
+
+    public boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** What its messages count against the budget. */
+    int bytes() {
+        return bytes;
+    }
+
+    /** What it has yet to send, or about as much as it must send again. */
+    public int backlogBytes() {
+        return hasFragment() ? Math.min(bytes, unsentBytes + lost.size() * Fragment.MAX_BYTES) : 0;
+    }
+
+    /** How many messages have been delivered. */
+    public long delivered() {
+        return nextSeq - waiting.size();
+    }
+
+    /**
+     * Whether the stream's own limits allow another message. One of them is ten seconds of data at its recent
+     * throughput.
+     */
+    public boolean hasRoom() {
+        return bytes < MemoryBudget.STREAM_BYTES
+                && waiting.size() < MemoryBudget.STREAM_MESSAGES
+                && (unsentBytes < MIN_BACKLOG || unsentBytes < arrivedBytes.recentTotal(env.now()));
+    }
+
+    /** The memory that stays in use after its messages have their outcomes. */
+    public int weight() {
+        return SLOT_BYTES * mostSlots;
+    }
+
+    /** Frees that memory. */
+    public void shrink() {
+        assert isEmpty();
+        waiting = new ArrayDeque<>(1);
+        unsent = new ArrayDeque<>(1);
+        lost = new PriorityQueue<>(1, OLDEST_FIRST);
+        mostSlots = 0;
+    }
+
+    public long add(Message message) {
+        var entry = new Entry(nextSeq++, message, env.now(), env.time().jumpedForwardMillis());
+        // Set the deadline now if possible, since the monotonic clock stops while the machine is suspended.
+        if (env.time().isSynchronised()) frame(entry);
+        if (isEmpty()) holding.keepUntil(env.now() + credit.firstMillis);
+        waiting.add(entry);
+        unsent.add(entry);
+        unsentBytes += entry.size;
+        inTransitBytes += entry.size;
+        hold(MemoryBudget.costOf(entry.size));
+        mostSlots = Math.max(mostSlots, waiting.size() + bytes / Fragment.MAX_BYTES);
+        return entry.seq;
+    }
+
+    /** When the oldest message without an outcome was accepted; now, if there is none. */
+    long oldestAcceptedAt() {
+        return isEmpty() ? env.now() : waiting.element().acceptedAt;
+    }
+
+    /**
+     * When the oldest message fails. The monotonic clock does not count a suspend, but the network time does. Without
+     * that, jumps of the wall clock count, once peers have had a moment to show that they were only steps.
+     */
+    public long failsAt() {
+        Entry oldest = waiting.peek();
+        if (oldest == null) return Timers.NEVER;
+        NetworkTime time = env.time();
+        long countingSuspends = time.isSynchronised()
+                ? env.now()
+                        + deadline(oldest)
+                        - time.earliest()
+                        + MessageFrame.FAIL_AFTER_MILLIS
+                        - MessageFrame.HAND_OVER_WITHIN_MILLIS
+                : Math.max(env.now() + MessageFrame.FAIL_AFTER_MILLIS - greatestAge(oldest), time.suspendPresumedAt());
+        return Math.min(oldest.acceptedAt + MessageFrame.FAIL_AFTER_MILLIS, countingSuspends);
+    }
+
+    /** In network time, which must be synchronised. */
+    private long deadline(Entry entry) {
+        if (entry.frame != null) return entry.frame.deadline();
+        return env.time().earliest() - greatestAge(entry) + MessageFrame.HAND_OVER_WITHIN_MILLIS;
+    }
+
+    private long greatestAge(Entry entry) {
+        return env.now() - entry.acceptedAt + env.time().jumpedForwardMillis() - entry.jumpedBefore;
+    }
+
+    /** Whether its messages have waited a while, with no fragment arriving. */
+    public boolean isStalled() {
+        return env.now() - Math.max(arrivedAt, oldestAcceptedAt()) >= STALLED_MILLIS;
+    }
+
+    private boolean hasLostFragment() {
+        while (!lost.isEmpty() && !lost.element().isNeeded()) lost.remove();
+        return !lost.isEmpty();
+    }
+
+    public boolean hasFragment() {
+        return hasLostFragment() || !unsent.isEmpty();
+    }
+
+    /** The size of the message that its next fragment is of, or 0. */
+    public int nextMessageBytes() {
+        return hasFragment() ? nextEntry().size : 0;
+    }
+
+    /** What has yet to arrive, be it sent or not. */
+    public int inTransitBytes() {
+        return inTransitBytes;
+    }
+
+    /** The age of the oldest message that has yet to arrive; 0 if there is none. */
+    long longestInTransitMillis() {
+        for (Entry entry : waiting) if (entry.arrivedBytes < entry.size) return env.now() - entry.acceptedAt;
+        return 0;
+    }
+
+    /** When the message of its next fragment can no longer be handed over. */
+    public long nextDeadline() {
+        return (hasFragment() ? nextEntry().acceptedAt : env.now()) + MessageFrame.HAND_OVER_WITHIN_MILLIS;
+    }
+
+    /** Takes the next fragments, lost ones first, as far as they fit in {@code room} bytes. */
+    List<Slice> take(int room) {
+        var taken = new ArrayList<Slice>(1);
+        for (int left = room; hasFragment(); ) {
+            boolean again = !lost.isEmpty();
+            Slice slice = again ? lost.element() : new Slice(unsent.element(), unsent.element().fragmentsSent);
+            int length = Fragment.length(slice.entry.size, slice.index);
+            left -= Fragment.HEADER + length;
+            if (left < 0) break;
+            taken.add(slice);
+            if (again) {
+                lost.remove();
+            } else {
+                unsentBytes -= length;
+                slice.entry.fragmentsSent++;
+                if (slice.entry.isAllSent()) unsent.remove();
+            }
+        }
+        return taken;
+    }
+
+    Fragment fragmentOf(Slice slice) {
+        return frame(slice.entry).fragment(slice.entry.seq, slice.index);
+    }
+
+    void onSent(Slice slice) {
+        slice.copiesInFlight++;
+    }
+
+    void onArrived(Slice slice) {
+        if (slice.arrived) return;
+        slice.arrived = true;
+        int length = Fragment.length(slice.entry.size, slice.index);
+        slice.entry.arrivedBytes += length;
+        if (!slice.entry.settled) inTransitBytes -= length;
+        arrivedBytes.add(length, env.now());
+        bytesAcknowledged += length;
+        arrivedAt = env.now();
+        if (bytes > 0) holding.earn(MessageFrame.HAND_OVER_WITHIN_MILLIS * length / bytes, credit.maxMillis);
+    }
+
+    public long bytesAcknowledged() {
+        return bytesAcknowledged;
+    }
+
+    void onLost(Slice slice) {
+        assert slice.copiesInFlight > 0;
+        if (--slice.copiesInFlight == 0 && slice.isNeeded()) lost.add(slice);
+    }
+
+    /** Marks the messages below {@code receipts} as delivered. A receipt for one not yet fully sent is ignored. */
+    public void onReceipts(long receipts) {
+        while (!isEmpty()
+                && waiting.element().seq < receipts
+                && waiting.element().isAllSent()) {
+            settleOldest();
+        }
+    }
+
+    /** Fails everything. Messages from {@code neverHandedOver} on, and those not all sent, certainly did not arrive. */
+    public List<Failure> failAll(long neverHandedOver) {
+        var failures = new ArrayList<Failure>(waiting.size());
+        while (!isEmpty()) {
+            Entry entry = settleOldest();
+            boolean certain = entry.seq >= neverHandedOver || !entry.isAllSent();
+            failures.add(new Failure(entry.seq, certain ? Outcome.NOT_DELIVERED : Outcome.UNKNOWN));
+        }
+        unsent.clear();
+        lost.clear();
+        unsentBytes = 0;
+        assert bytes == 0;
+        return failures;
+    }
+
+    /** The message of the next fragment to send. There must be one. */
+    private Entry nextEntry() {
+        return lost.isEmpty() ? unsent.element() : lost.element().entry;
+    }
+
+    private Entry settleOldest() {
+        Entry entry = waiting.remove();
+        assert !entry.settled : "a message has one outcome";
+        entry.settled = true;
+        inTransitBytes -= entry.size - entry.arrivedBytes;
+        entry.message = null;
+        entry.frame = null;
+        hold(-MemoryBudget.costOf(entry.size));
+        return entry;
+    }
+
+    private MessageFrame frame(Entry entry) {
+        if (entry.frame == null) {
+            entry.frame = new MessageFrame(deadline(entry), Objects.requireNonNull(entry.message));
+        }
+        return entry.frame;
+    }
+
+    private void hold(int more) {
+        bytes += more;
+        memory.add(more);
+        holding.set(bytes);
+    }
+}

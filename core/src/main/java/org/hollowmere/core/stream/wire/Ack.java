@@ -1,0 +1,55 @@
+package org.hollowmere.core.stream.wire;
+
+import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * A selective acknowledgement of datagrams, and a cumulative one of messages.
+ *
+ * @param top one more than the highest counter received
+ * @param latest the counter that arrived last, {@code delayMillis} ago
+ * @param receipts how many messages the application has acknowledged
+ * @param full whether a fragment was refused for lack of memory
+ * @param bitmap a multiple of four bytes; bit i stands for the counter {@code top - 1 - i}
+ */
+public record Ack(int top, int latest, int delayMillis, long receipts, Receipt kind, boolean full, byte[] bitmap) {
+    public static final int WORD = 4;
+    static final int SHORTEST = 15 + WORD;
+    public static final int MAX_DELAY = 0xffff;
+
+    public Ack(int top, int latest, int delayMillis, long receipts, boolean full, byte[] bitmap) {
+        this(top, latest, delayMillis, receipts, Receipt.ACKNOWLEDGED, full, bitmap);
+    }
+
+    static Ack read(WireReader in) throws Malformed {
+        long top = in.u32();
+        if (top > Integer.MAX_VALUE) throw new Malformed("no such counter");
+        int latest = (int) top - in.u16();
+        int delay = in.u16();
+        long receipts = in.u32();
+        int flags = in.u8();
+        boolean full = Receipt.beside(flags, 2) == 1;
+        return new Ack((int) top, latest, delay, receipts, Receipt.in(flags), full, in.bytes(WORD * in.u8()));
+    }
+
+    void write(WireWriter out) {
+        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).u8(kind.with(full ? 1 : 0));
+        out.u8(bitmap.length / WORD).bytes(bitmap);
+    }
+
+    public int size() {
+        return SHORTEST - WORD + bitmap.length;
+    }
+
+    public boolean covers(int counter) {
+        int bit = top - 1 - counter;
+        return bit >= 0 && reaches(counter) && (bitmap[bit / 8] >> (bit % 8) & 1) != 0;
+    }
+
+    /** Whether the counter is not older than the bitmap's range. */
+    public boolean reaches(int counter) {
+        return top - 1 - counter < 8 * bitmap.length;
+    }
+}

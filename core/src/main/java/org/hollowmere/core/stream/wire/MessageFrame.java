@@ -1,0 +1,45 @@
+package org.hollowmere.core.stream.wire;
+
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * A message as it is transmitted, with the network time after which it must not be given to the application. The
+ * deadline is sent in whole seconds, so that it does not fingerprint the sender's clock.
+ */
+public record MessageFrame(long deadline, Message message) {
+    /** Leaves time for the failure to reach the application, which has taken 5 s on an overloaded machine. */
+    public static final long FAIL_AFTER_MILLIS = Stream.OUTCOME_WITHIN_MILLIS - 8_000;
+
+    /** Even with the worst error in both clocks, the receiver hands over no message after the sender has failed it. */
+    public static final long HAND_OVER_WITHIN_MILLIS = FAIL_AFTER_MILLIS - 2 * NetworkTime.MAX_ERROR_MILLIS - 1_000;
+
+    static final int HEADER = 5;
+    public static final int MAX_SIZE = HEADER + Message.MAX_KEY + Message.MAX_DATA;
+
+    public static int sizeOf(Message message) {
+        return HEADER + message.key().length + message.data().length;
+    }
+
+    public static MessageFrame read(byte[] bytes) throws Malformed {
+        var in = new WireReader(bytes);
+        long deadline = in.u32() * 1000;
+        byte[] key = in.bytes(in.u8());
+        if (key.length > Message.MAX_KEY || in.remaining() > Message.MAX_DATA) throw new Malformed("too large");
+        return new MessageFrame(deadline, new Message(in.rest(), key));
+    }
+
+    public Fragment fragment(long seq, int index) {
+        int size = sizeOf(message);
+        int length = Fragment.length(size, index);
+        var out = new WireWriter(length);
+        if (index == 0) out.u32(deadline / 1000).u8(message.key().length).bytes(message.key());
+        int from = Math.max(0, index * Fragment.MAX_BYTES - HEADER - message.key().length);
+        out.bytes(message.data(), from, length - out.length());
+        return new Fragment(seq, size, index, out.toBytes());
+    }
+}

@@ -1,0 +1,4 @@
+/**
+ * The formats of what streams send inside garlic.
+ */
+package org.hollowmere.core.stream.wire;
