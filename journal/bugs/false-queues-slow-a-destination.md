@@ -1,7 +1,7 @@
 # Relays that invent queues make short messages fail
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: ReportedQueuesTest
 
 A destination whose tunnels all have a hop that says "congested" sends about one datagram every 2 s through each of them, and keeps them. Short messages are then refused with `no_capacity`, or time out.
@@ -29,3 +29,7 @@ It also fails `QueueReportsTest.noTunnelIsReplacedWhileAllAreSlow`, which keeps 
 Checking a claim against a round trip was not built. A hop can hold cells for as long as it claims, and an honest one expedites what is within the reservation.
 
 **Not measured:** fewer liars, or a larger network. The harm needs liars in half of a destination's tunnels, which should be rare where they are a small share of the relays.
+
+## With the one controller
+
+In [the one controller](../decisions/one-controller.md) acknowledgements clock the windows, and a report is believed only as far as round trips bear it out. The test passes unchanged. A transfer still gives way to invented queues for its first 20 s. Lying relays were not run again on real processes.

@@ -1,7 +1,7 @@
 # Answers can time out while the two ends disagree about a gateway's role
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: QuietStreamTest
 
 The failure is explicit, so promise 1 holds. R14 does not.
@@ -28,3 +28,8 @@ It was undone because what it spared is an explicit failure, and what it risked 
 
 **Not built.** An initiator could send its leases whenever any one has gone. But every planned retirement would then make all its quiet streams send within the same 10 s,
 in every network and on every line, for a fault that needs a small and divided one.
+
+## With the one controller
+
+An initiator now sends its leases whenever any that it offered has gone. A responder still judges a lease only when it is sent, so nothing more is shown of its roles. Both tests pass unchanged.
+The cost is the one named above: all of an initiator's quiet streams send one datagram within the same 10 s, at each retirement of an inbound tunnel. Responders, which may have many thousands, do not.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: LastingOverloadTest, OpeningWindowTest
+    Test: LastingOverloadTest, SteadyLoadTest
 
 **How it showed.** `sim --explore --seed 93201064`: the servers die, and the other lines have 1 Mbit/s. Senders went on accepting messages, and up to a third of them failed with `timeout` after 52 s.
 The checker's rule for admission broke minutes later, and the network did not recover while the load lasted.

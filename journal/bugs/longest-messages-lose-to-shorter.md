@@ -1,7 +1,7 @@
 # On a narrow line, the longest messages fail beside a flow of shorter ones
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: TransferTest
 
 A destination keeps its line full with messages of 16 KiB to one peer. A message to another peer that needs more than half of the line for its whole time is refused with `no_capacity`, or is accepted and then fails.
@@ -21,3 +21,7 @@ So neither admission nor that cure caused it. In virtual time, 768 KiB arrive al
 It also lets everything in until the second report of congestion. Which of the two let these messages in was not traced.
 
 **To try.** Hold back new messages to other peers while an accepted one needs their share. One peer's long messages could then keep the others waiting.
+
+## With the one controller
+
+In [the one controller](../decisions/one-controller.md) a transfer is accepted only if all transfers will be sent before the first of their deadlines, so the flow of shorter ones now waits for the long one. Its test passes unchanged. Real processes were not run again.

@@ -1,7 +1,7 @@
 # In a surge, one lookup that times out can make short messages fail for a minute
 
     Findings: K18
-    Status: open
+    Status: fixed
     Test: ReportedQueuesTest
 
 A destination takes a surge for congestion collapse once one of its lookups has timed out. For up to a minute it then sends as little as 1,000 bytes a second, though its relays would carry more.
@@ -41,3 +41,7 @@ An answered lookup could end the overload, but pacing is what lets lookups be an
 **Wrong guesses.** [The new order of a peer's streams](new-streams-starve-older.md) was suspected too. Nothing points to it: it gives more turns to old streams, such as the two that timed out.
 Nor did the checker or the routers stall: in the surge's first 40 s, each router answered `status` within about 0.3 s. A copy of the plan in virtual time failed no message on 40 seeds, but no sender was ever overloaded there.
 With a failed request added, its longest waits rose from 13 s to 33 s, and still none failed in ten runs.
+
+## With the one controller
+
+There is no overloaded state in [the one controller](../decisions/one-controller.md), and a failed lookup changes no rate. The test now sends its sixty messages as fast as the streams take them, and all arrive.

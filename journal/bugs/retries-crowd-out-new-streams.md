@@ -1,8 +1,8 @@
 # On a congested line, retries for peers that are away get streams to others refused
 
     Findings: K18
-    Status: open
-    Test: OpeningWindowTest
+    Status: fixed
+    Test: SteadyLoadTest
 
 While relays report queues and its line has little to spare, a destination that keeps trying a few silent addresses has its streams to healthy peers refused with `no_capacity`, after 30 s.
 Nothing that was accepted is lost, so promise 1 holds. R45 does not.
@@ -23,3 +23,7 @@ It fails at 1e7b7c09 too, so neither pacing nor the new order of a peer's stream
 Fewer turns would slow restarts. Letting one stream try for all that wait for the same peer was not built.
 
 **Meanwhile,** an application can keep one try open for each address, instead of starting another every second.
+
+## With the one controller
+
+In [the one controller](../decisions/one-controller.md) a surge of retries holds back only retries, and each peer is judged by its own load. The test passes with the same workload and limit. Its class has a new name.

@@ -1,7 +1,7 @@
 # A long message times out if congestion grows after it was accepted
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: TransferPacingTest
 
 [Admission](crowd-transfers-time-out.md) judges a long message by the rate at that moment. If the rate then falls and stays low, the message fails with `timeout` within the minute. Promise 1 holds, and no relay drops a cell.
@@ -58,3 +58,8 @@ Found by [the measurement of what the fixes cost](../measurements/cost-of-the-fi
 | 45.5 | The first message has all been sent, but too late. The stream ends with `timeout`, which fails the four behind it. |
 
 The destination was never overloaded, so [that pacing](restart-among-overloaded-relays.md) had no part in it.
+
+## With the one controller
+
+In [the one controller](../decisions/one-controller.md) a transfer gives way for 20 s at most, and then has the window of conversations, which only a real queue keeps small. The test passes, with its message accepted just before the reports begin.
+That cures the sender's own throttling. The argument above still holds where the path itself carries too little: such a message times out, and no rule of admission can foresee it.
