@@ -332,8 +332,9 @@ public final class StreamSender implements Sender {
             if (lossDetector.awaited() > 2 * HedgingPolicy.FEW_DATAGRAMS) flow().onOverflow();
             return;
         }
-        // It is sent all at once, so a smaller window would only leave it fewer tries.
-        window.shrinkTo(Admission.OPENING_BYTES);
+        // A session init is sent all at once, so a smaller window would only leave it fewer tries.
+        if (route.inFlight > HedgingPolicy.FEW_DATAGRAMS) window.onDropped();
+        else window.shrinkTo(Admission.OPENING_BYTES);
         if (!env.load().isCongested()) refresh.request();
         routes.onTurnedAway(route);
         writer.repeatHandshakeIf(lossDetector.giveUpOn(route::equals));
