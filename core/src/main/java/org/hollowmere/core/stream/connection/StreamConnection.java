@@ -339,9 +339,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         admission.update(
                 sendBuffer.nextMessageBytes(),
                 unsent,
-                inTransit == 0
-                        ? Backlog.Part.NONE
-                        : new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline()));
+                new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline()));
     }
 
     private void weigh() {

@@ -60,7 +60,7 @@ public final class Admission {
         private final Runnable offerRoom;
         private final Runnable refuse;
         private Lane lane = Lane.CONVERSATIONS;
-        private Backlog.Part part = Backlog.Part.NONE;
+        private Backlog.Part part = new Backlog.Part(0, 0, 0);
         private int unsent;
         private boolean started;
         private boolean hadTurn;
@@ -135,7 +135,7 @@ public final class Admission {
         }
 
         public void close() {
-            update(0, 0, Backlog.Part.NONE);
+            update(0, 0, new Backlog.Part(0, 0, 0));
             waiting.remove(this);
         }
 

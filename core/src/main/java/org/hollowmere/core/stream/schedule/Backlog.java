@@ -15,9 +15,7 @@ public final class Backlog {
      * @param queued what waits for our own tunnels. It is 0 while the stream waits for its peer, and so takes none of their rate
      * @param deadline when the message of its next fragment can no longer be handed over
      */
-    public record Part(int inTransit, int queued, long deadline) {
-        public static final Part NONE = new Part(0, 0, 0);
-    }
+    public record Part(int inTransit, int queued, long deadline) {}
 
     private final Map<Address, Integer> inTransitByPeer = new HashMap<>(2);
     private final Map<Address, Integer> queuedByPeer = new HashMap<>(2);

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a destination's streams to one address share, as in RFC 3124: their turns, their windows and their retries. */
 public final class PeerFlow {
-    /** It starts at what a gateway can hold. A gateway reserves nothing for one sender, and a crowd's least rates add up. */
-    private static final CongestionWindow.Terms AT_A_GATEWAY =
-            new CongestionWindow.Terms(128 * CellFormat.MAX_DATAGRAM, 1_000, 4_000, 25);
 
     /** The lease of a window that has been idle for so long is probably no longer used. */
     private static final long IN_USE_MILLIS = 10_000;
@@ -116,7 +113,7 @@ public final class PeerFlow {
     public CongestionWindow windowAt(Lease lease) {
         Gateway gateway = gateways.get(lease.id());
         if (gateway == null) {
-            gateway = new Gateway(new CongestionWindow(timers, AT_A_GATEWAY, () -> IN_USE_MILLIS, this::onRoom));
+            gateway = new Gateway(new CongestionWindow(timers, termsAtAGateway(), () -> IN_USE_MILLIS, this::onRoom));
         }
         gateway.usedAt = timers.now();
         gateways.putLast(lease.id(), gateway);
@@ -180,6 +177,11 @@ public final class PeerFlow {
 
     public long lookupTurnAt() {
         return lookupTurnAt;
+    }
+
+    /** It starts at what a gateway can hold. A gateway reserves nothing for one sender, and a crowd's least rates add up. */
+    private static CongestionWindow.Terms termsAtAGateway() {
+        return new CongestionWindow.Terms(128 * CellFormat.MAX_DATAGRAM, 1_000, 4_000, 25);
     }
 
     private void onRoom() {
