@@ -45,6 +45,8 @@ public final class CongestionWindow {
     private static final int USUAL_ROUND_TRIP_MILLIS = 800;
 
     /**
+     * How a kind of window behaves.
+     *
      * @param allowance the bytes that it may keep in a queue of one second. In one half as long it may keep four times as many
      * @param recoveryMillis the time in which it doubles without being used or reported, up to its first size
      * @param leastPerSecond the bytes that may be sent whatever is reported
@@ -102,6 +104,8 @@ public final class CongestionWindow {
     private int lastSent;
 
     /**
+     * A window of its first size.
+     *
      * @param patienceMillis how long a flight counts, so that no silent peer can fill the window
      * @param onRoom runs once after {@link #hasRoom} was false, when it no longer is
      */

@@ -44,6 +44,8 @@ public record RouterStatus(
     }
 
     /**
+     * One destination's part of it.
+     *
      * @param duplicated whether another router was recently online with the same keys
      * @param waiting the streams that have a message waiting for admission
      * @param heldBackBy what has kept its messages waiting in the last few seconds, if anything has

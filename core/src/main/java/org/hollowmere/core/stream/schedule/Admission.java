@@ -223,6 +223,8 @@ public final class Admission {
     }
 
     /**
+     * For a new stream.
+     *
      * @param accepted whether the peer opened the stream, which is then under way
      * @param offerRoom makes the stream ask again, if it still wants room
      * @param refuse ends a new stream that has waited too long
