@@ -56,7 +56,7 @@ The only window, `RouteWindow`, never bound. In an outage it was `SlowStart`'s p
 | --- | --- | --- | --- |
 | overload: confirmed; timed out; p50 | 36,379; 253; 3.3 s | 36,502; 2,290; 14.6 s | 42,765; 1,212; 9.4 s |
 | `OverloadTest`: chat in a crowd's first 15 s, of the 392 that pass | passes | 191 | passes |
-| restarts that miss | 13 of 48 | 10 of 10 | 6 of 8 |
+| restarts that miss | 12 of 48, measured earlier | 10 of 10 | 6 of 8 |
 
 Equal shares settle at a queue of a second or more in every relay. Echoes and lookups then time out, tunnels are given up (387 with no hop killed, against 29), and that adds load.
 
@@ -103,7 +103,7 @@ Nothing failed in the first three. `verify/audit/run short` kept every promise o
 
 1. **`CrowdTest.aFloodThatHoldsTheShareLowBarsNoSenderWhoPays` fails at its premise:** the share never falls. The guess is that ACKs queued there only because `SlowStart` paused the tunnels, and that the line of 1 Mbit/s just carries them now. That was not traced. If it is so, the test needs a thinner line, and a second reader.
 2. **Ten times as many accepted messages time out in `overload`.** With an allowance of 250 and no `SurgeDetector` it was 863, and with new streams held to 0.6 of the windows 906. A destination stops counting as surging after about a minute, and then accepts 15 s of backlog. Try holding the usual rate while it surges.
-3. **`outage` is no better.** It was 2,401 against 2,623 on seed 2, before the last changes. The counter that showed most waiting in `third` was a lease's backoff after a NACK, which this did not touch: about 1,800 waits of 1.5 s, against 330 for windows.
+3. **`outage` is no better.** It was 2,401 against 2,623 on seed 2, before the last changes. The counter that showed most waiting in `third` was a lease's backoff after a NACK, which this did not touch: about 1,800 waits of 1.5 s, against 330 for windows. Many of those were to peers that were down.
 4. **Restarts among overloaded relays** were last drawn before the changes for full gateways: 3 of 12 missed, as before.
 5. Not run on this code: the tests of `lab`, `daemon` and `verify/fuzz`, the fault search, `chaos`, `crowd`, `strangers`, `everyday`, `tenfold`, and the check of R45.
 6. `answered-flood-ends-transfers` is untouched. It needs [places of one size](room-for-crowds.md).
