@@ -32,3 +32,4 @@ The old limiters held a destination back on reports alone, and these tests gave 
 | `TransferPacingTest`: `aBacklogForOnePeer…`, `aBacklogOfThem…`, `aMessageThatWasAccepted…`, `peersThatHaveStoppedReading…` | The messages are accepted a minute after the first report, and in the first three just before another | One report now holds a long message back for some seconds, where two were needed |
 | `CongestionTest.aPeerIsStillLookedUp…` | Empties the peer's budget | It has moved |
 | `PlaceRenewalTest`, `PlantedFaultsTest`, `LayeringTest`, `StubTunnels` | Names and packages | The same |
+| `CrowdTest.aFloodThatHoldsTheShareLowBarsNoSenderWhoPays` | The destination's line is 400 kbit/s, and not 1,000. The flood, the senders and both assertions are the same | Its premise is that the answers do not fit the line. Traced: 1,000 kbit/s carries all of them, up to 800 a second, so their queue drains every few seconds and the share rightly stays full. With 400 it falls to its least, and every sender is still served |

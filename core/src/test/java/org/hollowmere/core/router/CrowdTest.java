@@ -76,7 +76,7 @@ class CrowdTest {
     @Test
     void aFloodThatHoldsTheShareLowBarsNoSenderWhoPays() throws Malformed, Refused {
         var network = new VirtualNetwork(4, 16);
-        Machine thin = network.join(network.bootstrap(), 1_000);
+        Machine thin = network.join(network.bootstrap(), 400);
         network.run(10_000);
         App journalist = thin.host();
         List<App> sources =
