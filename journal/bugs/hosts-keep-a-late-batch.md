@@ -1,8 +1,8 @@
 # A mailbox with hosts keeps a message that was stored too late, if its router is killed first
 
     Findings: new
-    Status: open
-    Test: none
+    Status: fixed
+    Test: WriterTest, HostedMailTest
 
 Nothing is lost, and the sender was told `unknown`. But promise 1 says that nothing is handed over after its 60 s, and this message is shown.
 
@@ -13,4 +13,19 @@ Nothing is lost, and the sender was told `unknown`. But promise 1 says that noth
 
 **Cause.** One copy takes two commits, and a start drops a batch that lacks the second. With hosts there is one write, so a later run cannot tell a batch that had its receipt from one that had none.
 
-**Not tried.** A second write before the receipt would tell them apart, for one more round trip and one more commit.
+**Fix.** Each host does what one copy does. Its first commit lists the rows as provisional. It then reads its clock, and its second commit keeps the rows that were in time and erases the others. It holds the disk's lock throughout,
+and erases the listed rows before any other use if a crash or an error comes between the two. That costs a small commit at each host, and no round trip. It needs nothing of the router, so it does not matter when that is killed.
+
+**The second way remains, and is not late.** Every copy now descends from one that was on a host's disk before the deadline. That is the rule for one copy too, where a batch that was synced in time and lost its receipt is shown.
+The difference is that a reader can see the mailbox without the message first, while that host is cut off. `docs/promises.md` says so.
+
+**Options that lost.** Neither was built.
+
+| option | why not |
+| --- | --- |
+| A second write before the receipt | A round trip more for every message. And the second write can itself reach only one host, so the message can still appear later |
+| A fence: a later run that has scanned the mailbox after a batch's deadline makes void whatever it did not meet | To that run, "only the host that is cut off has it" looks the same as "the cut-off host and one that now lies, or has an old disk after a double fault, confirmed it". Today such mail comes back with that host. A fence would erase it for good, and so could a wrong clock. It would trade a message whose sender was told `unknown` for one whose sender was told `stored` |
+
+**What is left.** A host that finds damage at that very start mends its database from the rows alone, without the list.
+
+**Tests.** `aRecordWhoseSyncEndsAfterItsDeadlineIsErasedAgain`, `aHostThatIsKilledBeforeItHasLookedAtTheClockKeepsNothingOfThatWrite` and `aHostWhoseDiskStallsPastTheDeadlineKeepsNothingOfTheBatch`.

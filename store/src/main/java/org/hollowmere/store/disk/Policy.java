@@ -3,6 +3,7 @@ package org.hollowmere.store.disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.platform.Today;
@@ -28,6 +29,16 @@ public interface Policy extends Format {
         }
 
         Optional<Refusal> refusal(Holdings holdings) throws IOException;
+    }
+
+    /** For a record that must be on the disk by a deadline. That takes a second commit, and a late one is erased again. */
+    record Timed(BooleanSupplier isLate, Admission otherwise) implements Admission {
+        @Override
+        public Optional<Refusal> refusal(Holdings holdings) throws IOException {
+            return isLate.getAsBoolean()
+                    ? Optional.of(Refusal.of(Refusal.Reason.WRONG_DATE))
+                    : otherwise.refusal(holdings);
+        }
     }
 
     /** For a client's record, after {@link #verify}. A record that is held already gets its receipt whatever this says. */

@@ -5,12 +5,15 @@ import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Place;
@@ -52,6 +55,9 @@ final class RecordTable implements Holdings, Closeable {
                     + " checksum INTEGER NOT NULL)",
             "CREATE TABLE label (only INTEGER PRIMARY KEY, bytes BLOB NOT NULL)");
 
+    /** The table's second row, if it has one, lists the provisional records. */
+    static final String LABEL = "SELECT bytes FROM label ORDER BY only LIMIT 1";
+
     /** What a change to one row may add to the journal, besides the row: a page of each index. */
     static final int INDEX_BYTES = 24 << 10;
 
@@ -86,6 +92,9 @@ final class RecordTable implements Holdings, Closeable {
     private final List<Runnable> undo = new ArrayList<>();
 
     private final List<RecordId> unwantedFiles = new ArrayList<>();
+    /** The positions of the rows that {@link #markProvisional} has named, until they are settled. */
+    private List<Long> provisional = List.of();
+
     private long position;
     private long records;
     private long bytes;
@@ -110,6 +119,8 @@ final class RecordTable implements Holdings, Closeable {
             for (Row row : rows) count(row.account(), 1, row.size() + progress(row).bytes);
             position = rows.getLast().position();
         }
+        provisional = database.first("SELECT bytes FROM label WHERE only = 1", row -> positions(Row.blob(row, 1)))
+                .orElse(List.of());
         database.dropStatistics();
         measureDisk();
     }
@@ -119,7 +130,7 @@ final class RecordTable implements Holdings, Closeable {
     }
 
     Optional<Label> label() throws IOException {
-        return database.first("SELECT bytes FROM label", row -> Label.parse(Row.blob(row, 1)));
+        return database.first(LABEL, row -> Label.parse(Row.blob(row, 1)));
     }
 
     static void save(Database database, Label label) throws IOException {
@@ -171,6 +182,26 @@ final class RecordTable implements Holdings, Closeable {
         if (row.allChunks() == 0) return;
         database.update("DELETE FROM chunks WHERE id = ?", row.id());
         unwantedFiles.add(row.id());
+    }
+
+    /** In the transaction that has put those rows. Unless another then settles them, they are erased before any use. */
+    void markProvisional(List<Long> positions) throws IOException {
+        if (positions.isEmpty()) return;
+        provisional = positions;
+        database.update("REPLACE INTO label VALUES (1, ?)", (Object) toBytes(positions));
+    }
+
+    /** A transaction of its own, if there are provisional rows. It keeps those at these positions, and erases the others. */
+    void settleProvisional(Set<Long> kept) throws IOException {
+        if (provisional.isEmpty()) return;
+        transaction(() -> {
+            for (long at : provisional) {
+                if (kept.contains(at)) continue;
+                for (Row row : rows("position = ?", at)) erase(row);
+            }
+            database.update("UPDATE label SET bytes = ? WHERE only = 1", (Object) toBytes(List.of()));
+        });
+        provisional = List.of();
     }
 
     /** In a transaction. With no day to keep them until, the chunks are deleted. */
@@ -393,6 +424,19 @@ final class RecordTable implements Holdings, Closeable {
         records += moreRecords;
         bytes += moreBytes;
         if (accounts.merge(account, moreBytes, Long::sum) == 0) accounts.remove(account);
+    }
+
+    private static byte[] toBytes(List<Long> positions) {
+        var out = new WireWriter();
+        positions.forEach(out::i64);
+        return out.u32(Row.crc(out.toBytes())).toBytes();
+    }
+
+    private static List<Long> positions(byte[] bytes) throws Malformed {
+        var positions = new ArrayList<Long>();
+        for (var in = new WireReader(bytes); in.remaining() >= Long.BYTES; ) positions.add(in.i64());
+        if (!Arrays.equals(bytes, toBytes(positions))) throw new Malformed("the list of provisional rows is wrong");
+        return positions;
     }
 
     private static String placeholders(List<?> values) {

@@ -61,8 +61,8 @@ public final class Shelf implements Closeable {
         label = new Label(group, host, Trust.EMPTY);
         PrivateFiles.createDirectories(files.folder());
         try {
-            Optional<Label> found = Database.peek(
-                    file, RecordTable.VERSION, "SELECT bytes FROM label", row -> Label.parse(Row.blob(row, 1)));
+            Optional<Label> found =
+                    Database.peek(file, RecordTable.VERSION, RecordTable.LABEL, row -> Label.parse(Row.blob(row, 1)));
             if (found.isPresent()) label = label.after(found.get());
         } catch (Database.Damaged _) {
             // Opening finds that too.
@@ -183,6 +183,7 @@ public final class Shelf implements Closeable {
             RecordTable open = table;
             if (open == null) throw new Closed();
             try {
+                open.settleProvisional(Set.of()); // A crash or an error has come between a write's two commits.
                 return step.run(open);
             } catch (Database.Damaged e) {
                 if (table == null) throw e;

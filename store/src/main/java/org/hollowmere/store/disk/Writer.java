@@ -42,8 +42,17 @@ public final class Writer {
 
         boolean stored;
 
+        /** The position of its row, if that is new and has a deadline. */
+        long provisionalAt;
+
         Job(Offer offer) {
             this.offer = offer;
+        }
+
+        boolean isLate() {
+            return provisionalAt > 0
+                    && offer.admission instanceof Policy.Timed timed
+                    && timed.isLate().getAsBoolean();
         }
     }
 
@@ -94,7 +103,12 @@ public final class Writer {
                     batch.add(job);
                     results.add(apply(table, job));
                 }
+                table.markProvisional(batch.stream()
+                        .map(job -> job.provisionalAt)
+                        .filter(at -> at > 0)
+                        .toList());
             });
+            keepTimely(table, batch, results);
         } catch (IOException | RuntimeException e) {
             Refusal refusal = Refusal.of(table.freeDisk() == 0 ? Refusal.Reason.DISK_FULL : Refusal.Reason.FAILING);
             for (Job job : batch)
@@ -118,6 +132,23 @@ public final class Writer {
         }
     }
 
+    /** The second commit. Only a clock that is read after the first shows that a record was on the disk by its deadline. */
+    private static void keepTimely(RecordTable table, List<Job> batch, List<Holding> results) throws IOException {
+        var timely = new HashSet<Long>();
+        var late = new HashSet<RecordId>();
+        for (Job job : batch) {
+            if (job.isLate()) late.add(job.offer.entry.id());
+            else timely.add(job.provisionalAt);
+        }
+        table.settleProvisional(timely);
+        for (int i = 0; i < batch.size(); i++) {
+            RecordId id = batch.get(i).offer.entry.id();
+            if (!late.contains(id)) continue;
+            results.set(i, table.holding(id).refusing(Refusal.of(Refusal.Reason.WRONG_DATE)));
+            batch.get(i).stored &= timely.contains(batch.get(i).provisionalAt);
+        }
+    }
+
     private static Holding apply(RecordTable table, Job job) throws IOException {
         Entry entry = job.offer.entry;
         Holding held = table.holding(entry.id());
@@ -135,6 +166,8 @@ public final class Writer {
             return held.refusing(Refusal.of(Refusal.Reason.DISK_FULL));
         table.put(entry);
         job.stored = true;
+        if (held.isAbsent() && job.offer.admission instanceof Policy.Timed)
+            job.provisionalAt = table.end().position();
         return new Holding(entry.id(), entry.version(), 0, entry.chunks().count() == 0, 0, Optional.empty());
     }
 

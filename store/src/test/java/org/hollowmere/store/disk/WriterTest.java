@@ -7,10 +7,12 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.SampleRecords;
@@ -110,6 +112,55 @@ class WriterTest {
                     .as("the chunk after the damaged one is taken back")
                     .isTrue();
         }
+    }
+
+    @Test
+    void aRecordWhoseSyncEndsAfterItsDeadlineIsErasedAgain() throws Exception {
+        var looks = new AtomicLong();
+        Entry late = SampleRecords.record(1);
+        try (var disk = SampleDisk.open(folder)) {
+            List<Holding> receipts = disk.writer.store(List.of(
+                    timed(late, () -> looks.incrementAndGet() > 1),
+                    new Writer.Offer(late, Policy.Admission.GRANTED),
+                    timed(SampleRecords.record(2), () -> false)));
+
+            assertThat(receipts).map(Holding::isAbsent).containsExactly(true, true, false);
+            assertThat(receipts.getFirst().refusal()).contains(Refusal.of(Refusal.Reason.WRONG_DATE));
+        }
+        try (var disk = SampleDisk.open(folder)) {
+            assertThat(disk.shelf.hasFoundDamage()).isFalse();
+            assertThat(disk.has(late)).isFalse();
+            assertThat(disk.has(SampleRecords.record(2))).isTrue();
+        }
+    }
+
+    @Test
+    void aHostThatIsKilledBeforeItHasLookedAtTheClockKeepsNothingOfThatWrite(@TempDir Path killed) throws Exception {
+        try (var disk = SampleDisk.open(folder)) {
+            disk.writer.store(List.of(timed(SampleRecords.record(1), () -> false)));
+            BooleanSupplier copiesTheDisk = () -> {
+                try {
+                    Files.copy(Shelf.fileIn(folder), Shelf.fileIn(killed), StandardCopyOption.REPLACE_EXISTING);
+                    return false;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            };
+            disk.writer.store(List.of(
+                    timed(SampleRecords.record(2), copiesTheDisk),
+                    new Writer.Offer(SampleRecords.record(3), Policy.Admission.GRANTED)));
+        }
+        assertThat(Shelf.fileIn(killed)).content(StandardCharsets.ISO_8859_1).contains("record 2.");
+
+        try (var disk = SampleDisk.open(killed)) {
+            assertThat(disk.reads.check(List.of(SampleRecords.id(1), SampleRecords.id(2), SampleRecords.id(3))))
+                    .map(Holding::isAbsent)
+                    .containsExactly(false, true, false);
+        }
+    }
+
+    private static Writer.Offer timed(Entry entry, BooleanSupplier isLate) {
+        return new Writer.Offer(entry, new Policy.Timed(isLate, Policy.Admission.GRANTED));
     }
 
     private static Holding store(SampleDisk disk, Entry entry) {

@@ -61,9 +61,8 @@ public final class MailPolicy implements Policy {
         if (credential.length != Long.BYTES) return holdings -> forUpkeep(entry, grant, holdings);
         try {
             long endsAt = endOf(credential);
-            return holdings -> Platform.current().nanoTime() - endsAt > 0
-                    ? refuse(Reason.WRONG_DATE)
-                    : forNewMail(entry, grant, holdings);
+            return new Timed(
+                    () -> Platform.current().nanoTime() - endsAt > 0, holdings -> forNewMail(entry, grant, holdings));
         } catch (IOException _) {
             return Admission.refusing(Reason.CATCHING_UP);
         }
