@@ -39,6 +39,7 @@ public final class FakeTransports {
     public volatile Timeouts timeouts = TIMEOUTS;
     public volatile int daysAhead;
     public volatile boolean offline;
+    public volatile boolean congested;
     public volatile boolean lacksSafeRoute;
 
     /** How far the network's clock is ahead of the machines' own. */
@@ -89,6 +90,11 @@ public final class FakeTransports {
             @Override
             public boolean lacksSafeRoute() {
                 return lacksSafeRoute;
+            }
+
+            @Override
+            public boolean isCongested(Address peer) {
+                return congested;
             }
 
             @Override

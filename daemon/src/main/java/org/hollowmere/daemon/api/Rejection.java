@@ -62,7 +62,7 @@ final class Rejection extends Exception {
                         Reason.MAILBOX_UNAVAILABLE,
                         it.problem().what() + " " + it.problem().hint());
             case StorageFailure it
-            when it.kind() == Kind.LATE ->
+            when it.kind() == Kind.LATE || it.kind() == Kind.CONGESTED ->
                 of(Reason.NO_CAPACITY, it.problem().what() + " " + it.problem().hint());
             case StorageFailure it -> of(it.problem());
             case Problem problem -> new Rejection("storage", problem.what() + " " + problem.hint());

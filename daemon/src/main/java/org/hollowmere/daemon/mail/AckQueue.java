@@ -6,39 +6,57 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.MailboxCursor.Receipt;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a mailbox's acks to its storage with group commit, even after their reader has left. */
 final class AckQueue {
     private static final int MAX_WAITING = 65_536;
 
-    private static final class Batch {
+    /** Each request must be answered within 55 s. */
+    private static final long LONGEST_WAIT_MILLIS = 52_000;
+
+    private final class Batch {
+        final Timer overdue = reactor.timer(() -> answer(new StorageFailure(
+                Kind.LATE, "The acknowledgement has not been stored yet.", "It may still be. Send it again.")));
         final Map<String, Long> acks = new LinkedHashMap<>();
         final List<Receipt> receipts = new ArrayList<>();
         final List<Runnable> afterwards = new ArrayList<>();
         long shownUpTo;
         boolean isWanted;
+
+        void answer(@Nullable Exception failure) {
+            overdue.cancel();
+            List<Receipt> told = List.copyOf(receipts);
+            receipts.clear();
+            told.forEach(receipt -> receipt.onSettled(failure));
+        }
     }
 
+    private final Reactor reactor;
     private final StorageJobs jobs;
     private final LongSupplier networkTime;
     private final BooleanSupplier isTimeCertain;
     private boolean isSweeping;
     private @Nullable Batch atWork;
-    private Batch waiting = new Batch();
+    private Batch waiting;
 
-    AckQueue(StorageJobs jobs, LongSupplier networkTime, BooleanSupplier isTimeCertain) {
+    AckQueue(Reactor reactor, StorageJobs jobs, LongSupplier networkTime, BooleanSupplier isTimeCertain) {
+        this.reactor = reactor;
         this.isTimeCertain = isTimeCertain;
         this.jobs = jobs;
         this.networkTime = networkTime;
+        waiting = new Batch();
     }
 
     /** False, and nothing happens, if too many are waiting. */
     boolean add(String stream, long seq, long shownUpTo, Receipt receipt) {
-        if (waiting.receipts.size() >= MAX_WAITING) return false;
+        if (Math.max(waiting.receipts.size(), waiting.acks.size()) >= MAX_WAITING) return false;
+        if (waiting.receipts.isEmpty()) waiting.overdue.after(LONGEST_WAIT_MILLIS);
         waiting.acks.merge(stream, seq, Math::max);
         waiting.receipts.add(receipt);
         waiting.shownUpTo = shownUpTo;
@@ -75,7 +93,7 @@ final class AckQueue {
     }
 
     private void settle(Batch batch, @Nullable Exception failure) {
-        batch.receipts.forEach(receipt -> receipt.onSettled(failure));
+        batch.answer(failure);
         atWork = null;
         batch.afterwards.forEach(Runnable::run);
         if (failure == null) {

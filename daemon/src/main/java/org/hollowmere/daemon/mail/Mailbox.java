@@ -53,6 +53,7 @@ public final class Mailbox implements Destination.Listener {
     private @Nullable StorageFailure unavailable;
     private @Nullable StorageFailure lastTrouble;
     private boolean isProbing;
+    private boolean isCongested;
     private boolean hasBeenAnswered;
     private boolean hasHadTwin;
     private long readerLeftAt;
@@ -69,7 +70,7 @@ public final class Mailbox implements Destination.Listener {
         fullWarning = new FullMailboxWarning(plan.name(), plan.token() != null, loop::now);
         groupCommit = new GroupCommit(loop, jobs, budget, this::onStored);
         acks = new AckQueue(
-                jobs, loop.router()::networkTime, () -> destination().isReady());
+                loop, jobs, loop.router()::networkTime, () -> destination().isReady());
         destination = loop.destinations().open(plan.keys(), true, this);
         slowWrite = loop.timer(this::onSlowWrite);
         renewedAt = loop.wallClock();
@@ -122,7 +123,7 @@ public final class Mailbox implements Destination.Listener {
     public void findReadersLabels(int limit, Consumer<List<String>> found) {
         MailboxCursor asker = Objects.requireNonNull(cursor);
         Timer giveUp = loop.after(LONGEST_RETRYING_MILLIS, () -> {
-            if (asker == cursor) stopReader(Objects.requireNonNullElseGet(lastTrouble, Mailbox::stillLoading));
+            if (asker == cursor) stopReader(Objects.requireNonNullElseGet(lastTrouble, this::whySlow));
         });
         acks.afterPending(() -> findLabelsFor(asker, limit, labels -> {
             giveUp.cancel();
@@ -223,6 +224,12 @@ public final class Mailbox implements Destination.Listener {
                 .map(why -> "The mailbox " + plan.name() + " is refusing mail. " + why.getMessage());
     }
 
+    Optional<String> congestionWarning() {
+        return Optional.of("The mailbox " + plan.name() + " is slow. "
+                        + StorageFailure.congested().getMessage())
+                .filter(_ -> isCongested);
+    }
+
     boolean hasBeenAnswered() {
         return hasBeenAnswered;
     }
@@ -297,6 +304,7 @@ public final class Mailbox implements Destination.Listener {
 
     private void refuseMail(StorageFailure why) {
         unavailable = why;
+        isCongested = false;
         groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
     }
 
@@ -311,17 +319,28 @@ public final class Mailbox implements Destination.Listener {
                 },
                 _ -> {
                     isProbing = false;
-                    unavailable = null;
+                    onNotAway(false);
                     if (!hasBeenAnswered) jobs.run(MailStore::warmUp, _ -> {}, _ -> {});
                     hasBeenAnswered = true;
                 },
                 failure -> {
-                    refuseMail(failure);
+                    if (failure.kind() == Kind.CONGESTED) onNotAway(true);
+                    else refuseMail(failure);
                     loop.after(StorageJobs.RETRY_MILLIS, () -> {
                         isProbing = false;
                         probe();
                     });
                 });
+    }
+
+    private void onNotAway(boolean congested) {
+        unavailable = null;
+        isCongested = congested;
+        if (lastTrouble != null && lastTrouble.kind() == Kind.UNAVAILABLE) lastTrouble = null;
+    }
+
+    private StorageFailure whySlow() {
+        return store().storage().isRemote() ? StorageFailure.congested() : stillLoading();
     }
 
     private void onStored(List<Verdict> verdicts) {
@@ -330,7 +349,6 @@ public final class Mailbox implements Destination.Listener {
     }
 
     private static StorageFailure stillLoading() {
-        return new StorageFailure(
-                Kind.UNAVAILABLE, "Its mail is still being loaded, or its hosts are slow.", "Try again later.");
+        return new StorageFailure(Kind.UNAVAILABLE, "Its mail is still being loaded.", "Try again later.");
     }
 }

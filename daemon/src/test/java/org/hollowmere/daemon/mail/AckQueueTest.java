@@ -14,15 +14,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
-import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
-import org.hollowmere.node.Budget;
-import org.hollowmere.node.Worker;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,24 +171,8 @@ class AckQueueTest {
     }
 
     private Mailbox open(String name, FullDisk on) throws Exception {
-        var plan = new MailFiles.Plan(name, daemon.directory().destinationKeys(name), null, false);
         var store = new MailStore(on.open(daemon.directory().root().resolve(name + ".db"), QUOTA));
         stores.add(store);
-        return daemon.loop()
-                .submit(() -> {
-                    try {
-                        var opened = new Mailbox(
-                                daemon.loop(),
-                                Worker.sideBySide("mail", daemon.loop()),
-                                plan,
-                                new Budget(QUOTA),
-                                (_, _) -> {});
-                        opened.onLoaded(store);
-                        return opened;
-                    } catch (Refused e) {
-                        throw new AssertionError(e);
-                    }
-                })
-                .get();
+        return Mail.online(daemon, name, store);
     }
 }

@@ -16,18 +16,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.fixture.LoneRouter;
+import org.hollowmere.daemon.mail.box.Import;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
+import org.hollowmere.daemon.mail.box.Stamp;
 import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.box.StreamLabels;
@@ -39,10 +48,14 @@ import org.hollowmere.store.FakeGroup;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.disk.Writer;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
 import org.junit.jupiter.api.AfterEach;
@@ -502,6 +515,143 @@ class HostedMailTest extends MailStories {
         reopen();
 
         assertThat(texts()).hasSize(1);
+    }
+
+    /** Nobody takes the batch back, as when its router is killed. */
+    @Test
+    void aHostWhoseDiskStallsPastTheDeadlineKeepsNothingOfTheBatch(@TempDir Path disk) throws Exception {
+        var sent = new CopyOnWriteArrayList<byte[]>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller) && parse(request) instanceof Request.Put put) sent.addAll(put.records());
+        };
+        store(stored(StreamLabels.next(), 0, "late"), stored(StreamLabels.next(), 0, "holds up the commit"));
+        var policy = new MailPolicy(firstHosts.group(), hostQuota);
+        RpcTransport clock = network.join();
+        policy.onOnline(clock);
+        try (var shelf = new Shelf(disk, firstHosts.group(), group.address(0), policy, hostQuota, () -> {})) {
+            shelf.open(false);
+            Entry late = policy.verify(sent.getFirst());
+            long deadline = clock.now() + 500;
+            var offer = new Writer.Offer(late, policy.admit(late, Bytes.of(deadline), clock.today()));
+            var stall = new Writer.Offer(policy.verify(sent.get(1)), _ -> {
+                while (clock.now() < deadline + 10) Futures.sleep(Duration.ofMillis(10));
+                return Optional.empty();
+            });
+
+            assertThat(new Writer(shelf, () -> {}).store(List.of(offer, stall)))
+                    .map(Holding::isAbsent)
+                    .containsExactly(true, false);
+            assertThat(shelf.<Holding>read(held -> held.holding(late.id())).isAbsent())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aCopyThatMovesAgainDaysLaterBringsBackNothingThatWasRead(@TempDir Path here) throws Exception {
+        long longAgo = start - Duration.ofDays(5).toMillis();
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            old.store(List.of(stored("a", 0, "read"), stored("a", 1, "read too")), longAgo, _ -> {});
+            move(old);
+            readAndRemove("a", 1);
+            old.store(List.of(stored("b", 0, "held since")), start, _ -> {});
+            reopen();
+
+            move(old);
+        }
+        reopen();
+        assertThat(texts()).containsExactly("held since");
+        assertThat(store.readersLabels(9)).containsExactly("b");
+    }
+
+    @Test
+    void norDoesAFileOfAnEarlierReleaseThatIsConvertedAgain(@TempDir Path here) throws Exception {
+        List<Arrival> mail = List.of(
+                stored("a", 0, "read"), stored("b", 0, "alike"), stored("b", 0, "alike"), stored("b", 1, "newer"));
+        moveConverted(here.resolve("first.db"), mail.subList(0, 3));
+        readAndRemove("a", 0);
+        reopen();
+
+        moveConverted(here.resolve("second.db"), mail);
+
+        assertThat(texts()).containsExactlyInAnyOrder("alike", "alike", "newer");
+    }
+
+    @Test
+    void aCopyWithMailThatMayHaveBeenReadBeforeTheMoveSaysSoOnAnyRouter(@TempDir Path here) throws Exception {
+        moveConverted(here.resolve("first.db"), List.of());
+        reopen();
+        assertThat(texts()).isEmpty();
+        assertThat(store.storage().continuity().warning("box")).isEmpty();
+
+        moveConverted(here.resolve("older.db"), List.of(stored("a", 0, "read before the move")));
+        reopen();
+
+        assertThat(store.readersLabels(9)).containsExactly("a");
+        assertThat(store.storage().continuity().warning("box").orElseThrow()).contains("started from a copy");
+    }
+
+    @Test
+    void mailThatMovesAboveAFloorKeepsItsOrder(@TempDir Path here) throws Exception {
+        store(stored("a", 0, "read"));
+        readAndRemove("a", 0);
+        Path file = here.resolve("box.db");
+        List<String> runs = List.of("0", "1", "2", "3", "4", "5", "6", "7");
+        for (String run : runs) Mail.put(file, stored(run, 0, run));
+
+        try (MailStore old = Mail.open(file)) {
+            move(old);
+        }
+        assertThat(texts()).isEqualTo(runs);
+    }
+
+    @Test
+    void aFullLineIsNotBlamedOnTheHosts() {
+        network.congested = true;
+        network.tap = (from, to, _) -> {
+            if (from.equals(caller) && !to.equals(group.address(0))) throw new IOException("no_capacity");
+        };
+
+        assertThatThrownBy(store.storage()::probe)
+                .hasMessageContaining("congested")
+                .hasMessageNotContaining("Fewer");
+    }
+
+    @Test
+    void shortMailDoesNotWaitForLongWritesThatAreHeldUp(@TempDir Path data) throws Exception {
+        var released = new CompletableFuture<Boolean>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller) && request.length > 20_000) released.join();
+        };
+        var ofLong = new LinkedBlockingQueue<>();
+        var ofShort = new LinkedBlockingQueue<>();
+        try (Daemon daemon = LoneRouter.start(data)) {
+            Mailbox mailbox = Mail.online(daemon, "box", store);
+            for (int i = 0; i < 20; i++) {
+                daemon.loop().execute(() -> {
+                    long deadline = daemon.loop().now() + 10 * MINUTE;
+                    mailbox.onMessage(Mail.streamFromAPeer(ofLong), 0, new Message(new byte[20_000]), deadline);
+                    mailbox.onMessage(Mail.streamFromAPeer(ofShort), 0, new Message(new byte[200]), deadline);
+                });
+                assertThat(ofShort.take()).isEqualTo(Receipt.STORED);
+            }
+            assertThat(ofLong).doesNotContain(Receipt.STORED);
+        } finally {
+            released.complete(true);
+        }
+    }
+
+    private void move(MailStore old) throws Exception {
+        ((HostedStorage) store.storage()).copyFrom(old.storage());
+    }
+
+    private void moveConverted(Path file, List<Arrival> mail) throws Exception {
+        try (var draft = new Import(file)) {
+            for (Arrival each : mail) draft.add(each.stored());
+            draft.replaceFile(Stamp.NONE);
+        }
+        try (MailStore old = Mail.open(file)) {
+            move(old);
+        }
     }
 
     private Arrival hurried(Arrival arrival) {

@@ -14,15 +14,19 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
 import org.hollowmere.daemon.mail.box.OneCopyStorage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StoredMessage;
+import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.node.Worker;
 
 /** Makes messages, and stores and reads them without a router. */
 final class Mail {
@@ -32,6 +36,26 @@ final class Mail {
 
     static MailStore open(Path file) throws StorageFailure {
         return new MailStore(OneCopyStorage.open(file, QUOTA, false));
+    }
+
+    static Mailbox online(Daemon daemon, String name, MailStore store) throws Exception {
+        var plan = new MailFiles.Plan(name, daemon.directory().destinationKeys(name), null, false);
+        return daemon.loop()
+                .submit(() -> {
+                    try {
+                        var opened = new Mailbox(
+                                daemon.loop(),
+                                Worker.sideBySide("mail", daemon.loop()),
+                                plan,
+                                new Budget(16 * QUOTA),
+                                (_, _) -> {});
+                        opened.onLoaded(store);
+                        return opened;
+                    } catch (Refused e) {
+                        throw new AssertionError(e);
+                    }
+                })
+                .get();
     }
 
     /** One run of the mailbox, in which it confirms these. */

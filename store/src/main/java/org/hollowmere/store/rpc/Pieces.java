@@ -1,40 +1,49 @@
 package org.hollowmere.store.rpc;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a request or a response be longer than a stream's message, so that a record can hold the longest one. A message of
- * the greatest length is continued by the next, which must be shorter.
+ * Divides a request or a response into a stream's messages. One of exactly {@link #SHORT_PIECE} or {@link Message#MAX_DATA}
+ * bytes is continued by the next. So a record can hold the longest message, and a short call is never sent as a transfer,
+ * which congestion may hold back for long, with all the calls behind it.
  */
 final class Pieces {
-    private byte @Nullable [] first;
+    /** It fills four datagrams. */
+    static final int SHORT_PIECE = 3_659;
+
+    private byte[] before = {};
 
     static List<byte[]> of(byte[] whole) {
         assert whole.length < 2 * Message.MAX_DATA;
-        if (whole.length < Message.MAX_DATA) return List.of(whole);
-        return List.of(
-                Arrays.copyOf(whole, Message.MAX_DATA), Arrays.copyOfRange(whole, Message.MAX_DATA, whole.length));
+        int size = whole.length <= RpcTransport.SHORT_BYTES ? SHORT_PIECE : Message.MAX_DATA;
+        if (whole.length < size) return List.of(whole);
+        var pieces = new ArrayList<byte[]>();
+        for (int at = 0; pieces.isEmpty() || !isLast(pieces.getLast()); at += pieces.getLast().length)
+            pieces.add(Arrays.copyOfRange(whole, at, Math.min(whole.length, at + size)));
+        return pieces;
     }
 
     static boolean isLast(byte[] piece) {
-        return piece.length < Message.MAX_DATA;
+        return piece.length != SHORT_PIECE && piece.length != Message.MAX_DATA;
     }
 
     /** The whole, if this piece ends it. */
     Optional<byte[]> add(byte[] piece) throws Malformed {
-        byte[] before = first;
-        first = isLast(piece) ? null : piece;
-        if (before == null) return Optional.of(piece).filter(Pieces::isLast);
-        if (!isLast(piece)) throw new Malformed("it is too long");
-        return Optional.of(new WireWriter(before.length + piece.length)
-                .bytes(before)
-                .bytes(piece)
-                .toBytes());
+        int length = before.length + piece.length;
+        if (!isLast(piece)
+                && before.length > 0
+                && length > RpcTransport.SHORT_BYTES
+                && length != Message.MAX_DATA + SHORT_PIECE) throw new Malformed("it is too long");
+        byte[] all = before.length == 0
+                ? piece
+                : new WireWriter(length).bytes(before).bytes(piece).toBytes();
+        before = isLast(piece) ? new byte[0] : all;
+        return Optional.of(all).filter(_ -> isLast(piece));
     }
 }

@@ -9,6 +9,9 @@ import org.hollowmere.store.platform.Today;
 
 /** One destination's way to other destinations, as requests and responses. Any thread may use it. */
 public interface RpcTransport {
+    /** A request or response of up to this length goes ahead of transfers. */
+    int SHORT_BYTES = 16 << 10;
+
     Address address();
 
     /** Unix milliseconds as the network agrees on them. Fails while the router is not sure. */
@@ -31,6 +34,11 @@ public interface RpcTransport {
     /** Whether it has a line, and {@link #lacksSafeRoute}. That takes ten minutes or more to end, so nobody waits for it. */
     default boolean refusesToCall() {
         return lacksSafeRoute() && !isOffline();
+    }
+
+    /** Whether congestion explains why that peer has yet to answer a call, so that its silence is no sign that it is away. */
+    default boolean isCongested(Address peer) {
+        return false;
     }
 
     Channel connect(Address peer);

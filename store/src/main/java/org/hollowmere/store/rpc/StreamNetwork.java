@@ -13,6 +13,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -29,11 +30,16 @@ public final class StreamNetwork implements RpcTransport {
     /** For a client's router to join, or to learn the time again. */
     public static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
 
+    private static final long NOT_FOUND = Long.MIN_VALUE;
+
     private final RouterLoop loop;
     private final Destination destination;
     private final @Nullable StreamServer server;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final Map<Stream, StreamChannel> channels = new HashMap<>();
+    /** When each peer that it has called last answered, or {@link #NOT_FOUND}. They are a group's few hosts. */
+    private final Map<Address, Long> heardAt = new HashMap<>();
+
     private boolean duplicated;
 
     /** On the router's thread. With a server the destination is published, and without one it can only dial out. */
@@ -88,6 +94,15 @@ public final class StreamNetwork implements RpcTransport {
     }
 
     @Override
+    public boolean isCongested(Address peer) {
+        try {
+            return Futures.await(loop.submit(() -> isSlow(peer)));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    @Override
     public Channel connect(Address peer) {
         return new StreamChannel(peer);
     }
@@ -99,6 +114,17 @@ public final class StreamNetwork implements RpcTransport {
 
     public void close() {
         loop.execute(destination::close);
+    }
+
+    /** It is answering earlier calls, or else ours cannot get out, and floodfills have not said that it is gone. */
+    private boolean isSlow(Address peer) {
+        long lately = loop.now() - timeouts().straggler().toMillis();
+        long heard = heardAt.getOrDefault(peer, lately);
+        if (heard == NOT_FOUND || loop.router().heardAt() < lately) return false;
+        Bottleneck bottleneck = destination.status().heldBackBy();
+        return heard > lately
+                || bottleneck == Bottleneck.RELAYS
+                || (bottleneck == Bottleneck.LINE && destination.isReady());
     }
 
     private Optional<Long> networkTime() {
@@ -157,6 +183,7 @@ public final class StreamNetwork implements RpcTransport {
         }
 
         void onResponse(byte[] piece) {
+            heardAt.put(peer, loop.now());
             try {
                 if (unanswered.size() <= unsent.stream().filter(Pieces::isLast).count())
                     throw new Malformed("nothing was asked");
@@ -167,6 +194,7 @@ public final class StreamNetwork implements RpcTransport {
         }
 
         void fail(Reason reason) {
+            if (reason == Reason.NOT_FOUND) heardAt.put(peer, NOT_FOUND);
             if (stream != null) {
                 channels.remove(stream);
                 stream.abort(Reason.STREAM_CLOSED);

@@ -47,8 +47,9 @@ class StreamServerTest {
             new FakeStream(MEMBER).ask(256);
             now += 250;
             assertThat(source.ended).isFalse();
-            assertThat(source.unacknowledged).hasSize(1);
-            source.acknowledge();
+            assertThat(source.unacknowledged.stream().mapToInt(bytes -> bytes).sum())
+                    .isEqualTo(5 << 10);
+            while (!source.unacknowledged.isEmpty()) source.acknowledge();
         }
     }
 

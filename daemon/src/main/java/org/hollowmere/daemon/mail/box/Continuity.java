@@ -28,9 +28,13 @@ public record Continuity(long since, boolean restored, long restoredBy, boolean 
     }
 
     /** The machine's clock may have been far behind at the restore, so {@link #since} alone cannot end the warning. */
-    public Optional<String> warning(String mailbox) {
+    boolean isNews() {
         long age = restoredBy == UNDATED ? 0 : System.currentTimeMillis() - Math.max(since, restoredBy);
-        if (!restored || age > WARN_FOR_MILLIS) return Optional.empty();
+        return restored && age <= WARN_FOR_MILLIS;
+    }
+
+    public Optional<String> warning(String mailbox) {
+        if (!isNews()) return Optional.empty();
         Instant time = Instant.ofEpochMilli(since).truncatedTo(ChronoUnit.SECONDS);
         String what = hasHosts
                 ? "Two hosts of the mailbox %s were out of service together until %s. If both came back with old or empty disks, mail"

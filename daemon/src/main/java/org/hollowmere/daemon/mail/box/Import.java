@@ -20,6 +20,9 @@ public final class Import implements Closeable {
     /** That of its records, which are older than any others. */
     static final long EPOCH = 1;
 
+    /** The time of its parcels. They have no keys of their own, and so hold back the expiry of none. */
+    static final long UNDATED = Long.MAX_VALUE;
+
     private static final int KEYS_PER_RECORD = 4096;
     private static final int BYTES_PER_COMMIT = 4 << 20;
 
@@ -48,8 +51,7 @@ public final class Import implements Closeable {
                 && parcel.hasRoomOnDiskFor(message);
         if (parcel == null || !continues) {
             endParcel();
-            // It has no keys of its own, and so holds back the expiry of none.
-            parcel = new Parcel(positions.next(0), message.label(), message.from(), Long.MAX_VALUE, new ArrayList<>());
+            parcel = new Parcel(positions.next(0), message.label(), message.from(), UNDATED, new ArrayList<>());
         }
         parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
     }

@@ -55,6 +55,7 @@ public final class MailStore implements AutoCloseable {
         TOO_MANY_KEYS,
         DISK_FULL,
         UNAVAILABLE,
+        CONGESTED,
         LATE,
         /** Not stored, because an earlier message of its stream was not. */
         SKIPPED;
@@ -64,6 +65,7 @@ public final class MailStore implements AutoCloseable {
                 case OVER_QUOTA -> OVER_QUOTA;
                 case DISK_FULL, DAMAGED -> DISK_FULL;
                 case UNAVAILABLE -> UNAVAILABLE;
+                case CONGESTED -> CONGESTED;
                 case LATE -> LATE;
             };
         }

@@ -23,7 +23,9 @@ public interface Storage extends AutoCloseable {
         /** Each lists the {@link MessageKey}s of some erased parcels. */
         KEYS,
         /** What a storage keeps for itself. */
-        OWN
+        OWN,
+        /** Each lists the fingerprints of some messages that a {@link Move} has brought. They stay for ever. */
+        MOVED
     }
 
     record Name(Section section, Position position) {}

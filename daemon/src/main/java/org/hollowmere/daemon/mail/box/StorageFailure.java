@@ -14,6 +14,8 @@ public final class StorageFailure extends Exception {
         LATE,
         /** Too few hosts answer, or the mailbox is still being loaded. */
         UNAVAILABLE,
+        /** The way to the hosts is too full. Nothing says that they are away. */
+        CONGESTED,
         /** Trying again will not help, until somebody has changed the files. */
         DAMAGED
     }
@@ -35,6 +37,13 @@ public final class StorageFailure extends Exception {
 
     public static StorageFailure late() {
         return new StorageFailure(Kind.LATE, "A message could not be stored in its time.", "Its sender is told.");
+    }
+
+    public static StorageFailure congested() {
+        return new StorageFailure(
+                Kind.CONGESTED,
+                "The way to the mail hosts is congested.",
+                "Nothing that was confirmed is lost. Try again later, or send less from this router.");
     }
 
     public static StorageFailure unreadable(Malformed cause) {

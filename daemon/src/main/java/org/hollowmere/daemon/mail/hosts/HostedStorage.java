@@ -3,7 +3,6 @@ package org.hollowmere.daemon.mail.hosts;
 import static org.hollowmere.daemon.mail.hosts.MailFormat.KEPT;
 import static org.hollowmere.daemon.mail.hosts.MailFormat.VOID;
 
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -15,26 +14,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.Continuity;
+import org.hollowmere.daemon.mail.box.Move;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.node.Deadline;
-import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
-import org.hollowmere.store.client.GroupClient;
-import org.hollowmere.store.client.Patience;
-import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
-import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
@@ -44,35 +38,19 @@ import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.rpc.RpcTransport;
 
 /** A mailbox's records, sealed, on a group of hosts. Nothing counts until two hosts that serve have said so. */
-public final class HostedStorage implements Storage {
-    /** With the time that a router takes to start, a closed group is known within the 45 s of promise 4. */
-    private static final int RETRIES_OF_PATIENCE = 25;
+public final class HostedStorage implements Move.Hosts {
+    private static final List<Section> SECTIONS = List.of(Section.NOTES, Section.KEYS, Section.PARCELS);
 
-    private static final int SHORT_BYTES = 32 << 10;
-    private static final byte[] NO_CREDENTIAL = {};
-    private static final List<Section> SECTIONS = List.of(Section.KEYS, Section.NOTES, Section.PARCELS);
+    /** Its version is when a restored file last moved here. It comes with the notes, and no floor reaches it. */
+    private static final Name RESTORED = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 1));
 
-    @FunctionalInterface
-    private interface Call<T> {
-        T make(Patience patience) throws InterruptedIOException;
-    }
-
-    /** Hosts answer a stream's requests in order, so short writes, long ones and reads each have their own. */
-    private final AtomicLong newestEpoch = new AtomicLong();
-
-    private final GroupClient shortWrites;
-
-    private final GroupClient longWrites;
-    private final GroupClient reads;
+    private final HostCalls hosts;
     private final Map<Section, SectionCache> caches = new EnumMap<>(Section.class);
     private final Runnable hangUp;
     private final MailFormat.Sealer sealer;
-    private final Consumer<Token> onAnswered;
-    private final Duration patience;
-    private volatile Token token;
-    private volatile long unbrokenSince;
-    private volatile boolean isClosed;
-    private boolean hasAnswered;
+    private final long quotaBytes;
+    private final AtomicLong newestEpoch = new AtomicLong();
+    private final AtomicLong restoredAt = new AtomicLong();
 
     /**
      * It calls nobody yet.
@@ -87,16 +65,11 @@ public final class HostedStorage implements Storage {
             Token token,
             AtomicLong cacheRoom,
             Consumer<Token> onAnswered) {
-        var format = new MailFormat(token.group());
-        shortWrites = new GroupClient(network, format, token.view(), List.of());
-        longWrites = new GroupClient(network, format, token.view(), List.of());
-        reads = new GroupClient(network, format, token.view(), List.of());
-        for (Section section : SECTIONS) caches.put(section, new SectionCache(cacheRoom));
+        hosts = new HostCalls(network, token, onAnswered);
+        for (Section section : Section.values()) caches.put(section, new SectionCache(cacheRoom));
         this.hangUp = hangUp;
-        this.token = token;
-        this.onAnswered = onAnswered;
         sealer = new MailFormat.Sealer(keys, token);
-        patience = network.timeouts().retry().multipliedBy(RETRIES_OF_PATIENCE);
+        quotaBytes = token.quotaBytes();
     }
 
     /** What that storage's unread mail would count against a token's quota. */
@@ -104,37 +77,36 @@ public final class HostedStorage implements Storage {
         long[] bytes = {0};
         other.forEachPage(
                 Section.PARCELS,
-                items -> items.forEach(item ->
-                        bytes[0] += item.body().length + Crypto.TAG + MailFormat.HEADER_BYTES + MailFormat.ROW_BYTES));
+                items -> items.forEach(item -> bytes[0] += item.body().length
+                        + MailFormat.SEALING_BYTES
+                        + MailFormat.HEADER_BYTES
+                        + MailFormat.ROW_BYTES));
         return bytes[0];
     }
 
-    /**
-     * It can be repeated, and what has since been erased stays so. If the hosts have a floor from another machine, older
-     * records go just above it.
-     */
+    /** As {@link Move#copy}. */
     public void copyFrom(Storage other) throws StorageFailure {
-        for (Section section : SECTIONS) {
-            Slice slice = call(
-                    wait -> reads.scan(
-                            sealer.box(section == Section.KEYS ? section : Section.PARCELS),
-                            Optional.empty(),
-                            NO_CREDENTIAL,
-                            wait),
-                    patience.multipliedBy(2));
-            confirm(slice.quorum());
-            long floor = slice.floor().map(found -> found.entry().version()).orElse(0L);
-            other.forEachPage(section, items -> {
-                items.forEach(item -> noteEpoch(above(floor, item)));
-                for (List<Entry> some : batches(items.stream()
-                        .map(item -> sealer.seal(above(floor, item)))
-                        .toList())) {
-                    confirm(call(wait -> longWrites.write(some, NO_CREDENTIAL, wait), patience.multipliedBy(4))
-                            .took(some));
-                }
-            });
+        try {
+            Move.copy(other, this);
+        } finally {
+            forgetWhatIsKnown();
         }
-        forgetWhatIsKnown();
+    }
+
+    @Override
+    public long floor(Section section) throws StorageFailure {
+        RecordId end = sealer.id(new Name(section, RESTORED.position()));
+        return hosts.scan(sealer.box(section), Optional.of(end), true)
+                .floor()
+                .map(found -> found.entry().version())
+                .orElse(0L);
+    }
+
+    @Override
+    public void markRestored() throws StorageFailure {
+        long now = hosts.networkTime();
+        put(List.of(sealer.seal(new Item(RESTORED, now, new byte[0]))));
+        restoredAt.accumulateAndGet(now, Math::max);
     }
 
     @Override
@@ -154,17 +126,20 @@ public final class HostedStorage implements Storage {
 
     @Override
     public Continuity continuity() {
-        return Continuity.ofHosts(unbrokenSince);
+        long restored = restoredAt.get();
+        return restored > hosts.unbrokenSince()
+                ? new Continuity(restored, true, restored)
+                : Continuity.ofHosts(hosts.unbrokenSince());
     }
 
     @Override
     public long quotaBytes() {
-        return token.quotaBytes();
+        return quotaBytes;
     }
 
     @Override
     public void probe() throws StorageFailure {
-        confirm(call(shortWrites::greet, patience));
+        hosts.probe();
     }
 
     @Override
@@ -203,6 +178,7 @@ public final class HostedStorage implements Storage {
     @Override
     public void write(List<Item> items) throws StorageFailure {
         put(items.stream().map(sealer::seal).toList());
+        items.forEach(this::noteEpoch);
         remember(items);
     }
 
@@ -231,9 +207,8 @@ public final class HostedStorage implements Storage {
         if (items.getFirst().version() == KEPT) return true;
         var kept = new Item(items.getFirst().name(), KEPT, items.getFirst().body());
         List<Entry> entries = List.of(sealer.seal(kept));
-        Receipts receipts =
-                call(wait -> writerOf(entries).write(entries, NO_CREDENTIAL, wait), patience.multipliedBy(2));
-        confirm(receipts.took(entries));
+        Receipts receipts = hosts.write(entries);
+        hosts.confirm(receipts.took(entries));
         if (!receipts.deleted(0).standings().isEmpty()) return false;
         cache(Section.PARCELS).onReplaced(kept);
         return true;
@@ -246,14 +221,8 @@ public final class HostedStorage implements Storage {
             page.items().forEach(this::noteEpoch);
             return page;
         } finally {
-            if (isClosed) forgetWhatIsKnown();
+            if (hosts.isClosed()) forgetWhatIsKnown();
         }
-    }
-
-    private static Item above(long floor, Item item) {
-        Position at = item.name().position();
-        var moved = new Position(Math.max(floor, at.began()), at.writer(), at.count());
-        return new Item(new Name(item.name().section(), moved), item.version(), item.body());
     }
 
     private void noteEpoch(Item item) {
@@ -263,29 +232,25 @@ public final class HostedStorage implements Storage {
 
     private void remember(List<Item> items) {
         for (Item item : items) cache(item.name().section()).onWritten(item);
-        if (isClosed) forgetWhatIsKnown();
+        if (hosts.isClosed()) forgetWhatIsKnown();
     }
 
     private SectionCache cache(Section section) {
         return Objects.requireNonNull(caches.get(section));
     }
 
-    private GroupClient writerOf(List<Entry> entries) {
-        return entries.stream().mapToInt(entry -> entry.bytes().length).sum() > SHORT_BYTES ? longWrites : shortWrites;
-    }
-
     private Page fetch(Section section, Position after) throws StorageFailure {
         Optional<RecordId> from = Optional.of(sealer.id(new Name(section, after)));
+        RecordId restored = sealer.id(RESTORED);
         var items = new ArrayList<Item>();
         while (items.isEmpty() && from.isPresent()) {
-            Optional<RecordId> start = from;
-            Slice slice =
-                    call(wait -> reads.scan(sealer.box(section), start, NO_CREDENTIAL, wait), patience.multipliedBy(2));
-            confirm(slice.quorum());
+            Slice slice = hosts.scan(sealer.box(section), from, section == Section.NOTES);
             Set<RecordId> erased = repair(slice);
             for (Found found : slice.found()) {
                 boolean isVoid = section == Section.PARCELS && found.entry().version() == VOID;
-                if (!isVoid && !erased.contains(found.entry().id())) items.add(open(section, found.entry()));
+                if (found.entry().id().equals(restored))
+                    restoredAt.accumulateAndGet(found.entry().version(), Math::max);
+                else if (!isVoid && !erased.contains(found.entry().id())) items.add(open(section, found.entry()));
             }
             from = slice.next();
         }
@@ -307,9 +272,8 @@ public final class HostedStorage implements Storage {
 
     @Override
     public void close() {
-        isClosed = true;
+        hosts.close();
         forgetWhatIsKnown();
-        List.of(shortWrites, longWrites, reads).forEach(GroupClient::close);
         hangUp.run();
     }
 
@@ -335,39 +299,33 @@ public final class HostedStorage implements Storage {
                 .filter(it -> it.holders() < listings)
                 .map(Found::entry)
                 .toList())) {
-            Receipts receipts = call(wait -> reads.write(some, NO_CREDENTIAL, wait), patience.multipliedBy(2));
-            confirm(receipts.answered());
+            Receipts receipts = hosts.write(some);
+            hosts.confirm(receipts.answered());
             for (int i = 0; i < some.size(); i++) {
                 RecordId id = some.get(i).id();
                 int claims = receipts.deleted(i).standings().size();
                 if (claims == 0 || receipts.whole(i).standings().size() > 1) continue; // No ack of it was confirmed.
-                if (claims == 1 && !hasTombstone(id)) throw failure(Refusal.Reason.UNREACHABLE);
+                if (claims == 1) hosts.requireTombstone(id);
                 erased.add(id);
             }
         }
         return erased;
     }
 
-    private boolean hasTombstone(RecordId id) throws StorageFailure {
-        return call(wait -> reads.get(id, Patience.all(wait.limit())), patience)
-                .filter(Entry::isTombstone)
-                .isPresent();
-    }
-
     private void put(List<Entry> entries) throws StorageFailure {
-        confirm(call(wait -> writerOf(entries).write(entries, NO_CREDENTIAL, wait), patience)
-                .took(entries));
+        for (List<Entry> some : batches(entries))
+            hosts.confirm(hosts.write(some).took(some));
     }
 
     /** A host that calls new mail deleted, as one does below a floor, has not stored it. */
     private void putWhole(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
-        Receipts receipts = call(wait -> writerOf(entries).write(entries, credential, wait), limit);
+        Receipts receipts = hosts.write(entries, credential, limit);
         if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isDeleted)) {
-            receipts = call(_ -> writerOf(entries).write(entries, credential, Patience.all(limit)), limit);
+            receipts = hosts.writeToAll(entries, credential, limit);
         }
         var held = receipts.holdings();
         try {
-            confirm(receipts.took(entries)
+            hosts.confirm(receipts.took(entries)
                     .without(host -> held.getOrDefault(host, List.of()).stream()
                             .filter(Holding::isDeleted)
                             .findAny()
@@ -376,22 +334,8 @@ public final class HostedStorage implements Storage {
             // A flood at a full mailbox must not leave a tombstone for each message.
             boolean isRefused = held.size() > 1
                     && held.values().stream().flatMap(List::stream).allMatch(Holding::isAbsent);
-            throw isRefused && e.kind() != Kind.UNAVAILABLE ? e.withNothingWritten() : e;
+            throw isRefused && e.kind() != Kind.UNAVAILABLE && e.kind() != Kind.CONGESTED ? e.withNothingWritten() : e;
         }
-    }
-
-    private synchronized void confirm(Quorum quorum) throws StorageFailure {
-        List<GroupClient> clients = List.of(shortWrites, longWrites, reads);
-        View view = clients.stream().map(GroupClient::view).reduce(token.view(), View::merge);
-        clients.forEach(client -> client.learn(view));
-        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED))
-            throw failure(quorum.whyNot().reason());
-        unbrokenSince = quorum.lastBreak().orElse(0);
-        Token newer = token.knowing(view);
-        if (hasAnswered && token.covers(newer)) return;
-        token = newer;
-        hasAnswered = true;
-        if (!isClosed) onAnswered.accept(newer);
     }
 
     private Entry unsealed(RecordType type, Name name) {
@@ -403,14 +347,6 @@ public final class HostedStorage implements Storage {
             return sealer.open(section, entry);
         } catch (Malformed e) {
             throw StorageFailure.unreadable(e);
-        }
-    }
-
-    private static <T> T call(Call<T> call, Duration limit) throws StorageFailure {
-        try {
-            return call.make(new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, limit));
-        } catch (InterruptedIOException _) {
-            throw failure(Refusal.Reason.UNREACHABLE);
         }
     }
 
@@ -426,35 +362,5 @@ public final class HostedStorage implements Storage {
             batches.getLast().add(entry);
         }
         return batches;
-    }
-
-    private static StorageFailure failure(Refusal.Reason reason) {
-        String tell =
-                "Nothing that was confirmed is lost. Tell their operator, who can run `hollowmere mail-hosts status`.";
-        return switch (reason) {
-            case QUOTA ->
-                new StorageFailure(
-                        Kind.OVER_QUOTA,
-                        "The token's quota is used up.",
-                        "Read the mail, or ask for a token with a larger quota.");
-            case DISK_FULL, FAILING ->
-                new StorageFailure(Kind.DISK_FULL, "The mail hosts are full, or cannot write.", tell);
-            case WRONG_DATE -> StorageFailure.late();
-            case OTHER_VERSION ->
-                new StorageFailure(Kind.UNAVAILABLE, "The mail hosts run another version of Hollowmere.", tell);
-            case CATCHING_UP ->
-                new StorageFailure(
-                        Kind.UNAVAILABLE,
-                        "Fewer than two mail hosts serve: one is catching up and needs both others, or the group has not been founded.",
-                        tell);
-            case UNREACHABLE, OUSTED ->
-                new StorageFailure(
-                        Kind.UNAVAILABLE,
-                        "Fewer than two mail hosts answer.",
-                        tell + " If they have all been replaced, ask for a new token.");
-            case NOT_ALLOWED, PRICE, INVALID, NOT_HELD, FORGED ->
-                new StorageFailure(
-                        Kind.UNAVAILABLE, "The mail hosts refuse this mailbox's records, or give wrong answers.", tell);
-        };
     }
 }

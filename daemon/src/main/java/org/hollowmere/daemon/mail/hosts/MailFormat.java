@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -15,6 +16,7 @@ import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Section;
 import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Chunks;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Format;
@@ -49,6 +51,7 @@ public final class MailFormat implements Format {
     private static final int VERSION = 1;
     private static final int CHAIN_BYTES = Grant.SIZE + Crypto.KEY + Crypto.SIGNATURE;
     static final int HEADER_BYTES = Crypto.SIGNATURE + 1 + CHAIN_BYTES + 2 + Position.SIZE + Long.BYTES;
+    static final int SEALING_BYTES = Long.BYTES + Crypto.TAG;
     private static final int MAX_KNOWN_CHAINS = 4096;
     private static final String CHAIN = "mail box";
     private static final String RECORD = "mail record";
@@ -81,12 +84,18 @@ public final class MailFormat implements Format {
             return idOf(box(name.section()), name.position());
         }
 
+        /** Two copies of a mail file can give one name and version different bodies, so the nonce is random. */
         Entry seal(Item item) {
+            long nonce = Platform.current().random().nextLong();
+            byte[] sealed = Suite.seal(key(item.name(), item.version()), nonce, item.body());
             return sign(
                     RecordType.SEALED,
                     item.name(),
                     item.version(),
-                    Suite.seal(key(item.name(), item.version()), 0, item.body()));
+                    new WireWriter(Long.BYTES + sealed.length)
+                            .i64(nonce)
+                            .bytes(sealed)
+                            .toBytes());
         }
 
         Entry sign(RecordType type, Name name, long version, byte[] sealed) {
@@ -111,11 +120,13 @@ public final class MailFormat implements Format {
             var name = new Name(
                     section,
                     Position.read(new WireReader(entry.id().reveal(), RecordId.SIZE - Position.SIZE, Position.SIZE)));
-            byte[] sealed = Arrays.copyOfRange(entry.bytes(), HEADER_BYTES, entry.bytes().length);
-            return new Item(name, entry.version(), Suite.open(key(name, entry.version()), 0, sealed));
+            byte[] sealed = Arrays.copyOfRange(entry.bytes(), HEADER_BYTES + Long.BYTES, entry.bytes().length);
+            return new Item(
+                    name,
+                    entry.version(),
+                    Suite.open(key(name, entry.version()), Bytes.i64(entry.bytes(), HEADER_BYTES), sealed));
         }
 
-        /** A name and a version always have the same body, so no key seals two. */
         private byte[] key(Name name, long version) {
             return Suite.derive(
                     secret,
@@ -156,7 +167,7 @@ public final class MailFormat implements Format {
         var name = new Name(in.oneOf(Section.values()), Position.read(in));
         long version = in.i64();
         boolean isSound = type == RecordType.SEALED
-                ? version >= 0 && version < Entry.TOMBSTONE
+                ? in.remaining() >= SEALING_BYTES && version >= 0 && version < Entry.TOMBSTONE
                 : in.remaining() == 0 && version == versionOf(type, name.position());
         if (!isSound) throw new Malformed("a record's version is wrong");
         verifyChain(chain);

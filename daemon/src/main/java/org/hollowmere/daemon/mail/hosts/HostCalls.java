@@ -1,0 +1,195 @@
+package org.hollowmere.daemon.mail.hosts;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.client.Slice;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.rpc.RpcTransport;
+
+/** A mailbox's calls to its hosts, and what it may conclude from their answers or their silence. Any thread may use it. */
+final class HostCalls implements AutoCloseable {
+    static final byte[] NO_CREDENTIAL = {};
+
+    /** With the time that a router takes to start, a closed group is known within the 45 s of promise 4. */
+    private static final int RETRIES_OF_PATIENCE = 25;
+
+    /** What a request may have besides its records. */
+    private static final int ENVELOPE_BYTES = 2 << 10;
+
+    @FunctionalInterface
+    private interface Call<T> {
+        T make(Patience patience) throws InterruptedIOException;
+    }
+
+    private final RpcTransport network;
+
+    /** Hosts answer a stream's requests in order, so short calls, long writes and long reads each have their own. */
+    private final GroupClient shortCalls;
+
+    private final GroupClient longWrites;
+    private final GroupClient longReads;
+    private final Consumer<Token> onAnswered;
+    private final Duration patience;
+    private volatile Token token;
+    private volatile long unbrokenSince;
+    private volatile boolean isClosed;
+    private boolean hasAnswered;
+
+    HostCalls(RpcTransport network, Token token, Consumer<Token> onAnswered) {
+        var format = new MailFormat(token.group());
+        shortCalls = new GroupClient(network, format, token.view(), List.of());
+        longWrites = new GroupClient(network, format, token.view(), List.of());
+        longReads = new GroupClient(network, format, token.view(), List.of());
+        this.network = network;
+        this.token = token;
+        this.onAnswered = onAnswered;
+        patience = network.timeouts().retry().multipliedBy(RETRIES_OF_PATIENCE);
+    }
+
+    long unbrokenSince() {
+        return unbrokenSince;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    long networkTime() throws StorageFailure {
+        try {
+            return network.now();
+        } catch (IOException _) {
+            throw failure(Refusal.Reason.UNREACHABLE);
+        }
+    }
+
+    void probe() throws StorageFailure {
+        confirm(call(shortCalls::greet, patience));
+    }
+
+    Slice scan(Tag box, Optional<RecordId> after, boolean isShort) throws StorageFailure {
+        GroupClient client = isShort ? shortCalls : longReads;
+        Slice slice = call(wait -> client.scan(box, after, NO_CREDENTIAL, wait), patience.multipliedBy(4));
+        confirm(slice.quorum());
+        return slice;
+    }
+
+    /** The caller {@linkplain #confirm confirms} the receipts that it needs. */
+    Receipts write(List<Entry> entries) throws StorageFailure {
+        return write(entries, NO_CREDENTIAL, patience.multipliedBy(isShort(entries) ? 1 : 4));
+    }
+
+    Receipts write(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
+        return call(wait -> writerOf(entries).write(entries, credential, wait), limit);
+    }
+
+    Receipts writeToAll(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
+        return call(_ -> writerOf(entries).write(entries, credential, Patience.all(limit)), limit);
+    }
+
+    /** Fails unless some host shows it. */
+    void requireTombstone(RecordId id) throws StorageFailure {
+        if (call(wait -> longReads.get(id, Patience.all(wait.limit())), patience)
+                .filter(Entry::isTombstone)
+                .isEmpty()) throw failure(Refusal.Reason.UNREACHABLE);
+    }
+
+    /** Fails unless two of them serve. */
+    synchronized void confirm(Quorum quorum) throws StorageFailure {
+        View view = clients().stream().map(GroupClient::view).reduce(token.view(), View::merge);
+        clients().forEach(client -> client.learn(view));
+        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED))
+            throw isCongested(quorum)
+                    ? StorageFailure.congested()
+                    : failure(quorum.whyNot().reason());
+        unbrokenSince = quorum.lastBreak().orElse(0);
+        Token newer = token.knowing(view);
+        if (hasAnswered && token.covers(newer)) return;
+        token = newer;
+        hasAnswered = true;
+        if (!isClosed) onAnswered.accept(newer);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        clients().forEach(GroupClient::close);
+    }
+
+    /** Whether the hosts that congestion has kept from answering would have been enough. */
+    private boolean isCongested(Quorum quorum) {
+        long slow = quorum.failures().entrySet().stream()
+                .filter(it -> it.getValue().reason() == Refusal.Reason.UNREACHABLE && network.isCongested(it.getKey()))
+                .count();
+        long serving = quorum.standings().values().stream()
+                .filter(it -> it.state() == Standing.State.SERVING)
+                .count();
+        return slow > 0 && slow + serving > 1;
+    }
+
+    private List<GroupClient> clients() {
+        return List.of(shortCalls, longWrites, longReads);
+    }
+
+    private GroupClient writerOf(List<Entry> entries) {
+        return isShort(entries) ? shortCalls : longWrites;
+    }
+
+    private static boolean isShort(List<Entry> entries) {
+        return entries.stream().mapToInt(entry -> entry.bytes().length).sum() + ENVELOPE_BYTES
+                <= RpcTransport.SHORT_BYTES;
+    }
+
+    private static <T> T call(Call<T> call, Duration limit) throws StorageFailure {
+        try {
+            return call.make(new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, limit));
+        } catch (InterruptedIOException _) {
+            throw failure(Refusal.Reason.UNREACHABLE);
+        }
+    }
+
+    private static StorageFailure failure(Refusal.Reason reason) {
+        String tell =
+                "Nothing that was confirmed is lost. Tell their operator, who can run `hollowmere mail-hosts status`.";
+        return switch (reason) {
+            case QUOTA ->
+                new StorageFailure(
+                        Kind.OVER_QUOTA,
+                        "The token's quota is used up.",
+                        "Read the mail, or ask for a token with a larger quota.");
+            case DISK_FULL, FAILING ->
+                new StorageFailure(Kind.DISK_FULL, "The mail hosts are full, or cannot write.", tell);
+            case WRONG_DATE -> StorageFailure.late();
+            case OTHER_VERSION ->
+                new StorageFailure(Kind.UNAVAILABLE, "The mail hosts run another version of Hollowmere.", tell);
+            case CATCHING_UP ->
+                new StorageFailure(
+                        Kind.UNAVAILABLE,
+                        "Fewer than two mail hosts serve: one is catching up and needs both others, or the group has not been founded.",
+                        tell);
+            case UNREACHABLE, OUSTED ->
+                new StorageFailure(
+                        Kind.UNAVAILABLE,
+                        "Fewer than two mail hosts answer.",
+                        tell + " If they have all been replaced, ask for a new token.");
+            case NOT_ALLOWED, PRICE, INVALID, NOT_HELD, FORGED ->
+                new StorageFailure(
+                        Kind.UNAVAILABLE, "The mail hosts refuse this mailbox's records, or give wrong answers.", tell);
+        };
+    }
+}
