@@ -10,6 +10,7 @@ import org.hollowmere.lab.report.PlotCommand;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.FloorCommand;
 import org.hollowmere.lab.sim.SimCommand;
+import org.hollowmere.lab.trace.WhyCommand;
 import org.hollowmere.lab.transfer.TransfersCommand;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine;
@@ -34,6 +35,7 @@ public final class Lab {
                 NewsroomSearch.class,
                 MergeCommand.class,
                 CheckCommand.class,
+                WhyCommand.class,
                 PlotCommand.class
             })
     static final class Tools {}

@@ -3,6 +3,7 @@ package org.hollowmere.core.router;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnels;
 import org.hollowmere.core.wire.Endpoint;
@@ -38,6 +40,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final List<Long> deliveredAt = new ArrayList<>();
     final List<Outcome> failures = new ArrayList<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
+    final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
     int answersFromCache;
     long lastSentAt;
 
@@ -122,6 +125,11 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     public void onSent(int tunnel, Contact to, boolean toGateway, int length, TraceTag tag) {
         lastSentAt = network.now();
         if (toGateway) gateways.add(to.endpoint());
+    }
+
+    @Override
+    public void onNotice(int tunnel, Notice notice, Contact from) {
+        notices.add(notice.kind());
     }
 
     @Override

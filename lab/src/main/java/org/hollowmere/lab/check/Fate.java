@@ -48,6 +48,19 @@ public final class Fate {
         return acceptedAt != NEVER;
     }
 
+    public long acceptedAt() {
+        return acceptedAt;
+    }
+
+    /** Tells the conversation's streams apart. */
+    public int stream() {
+        return stream;
+    }
+
+    public long seq() {
+        return seq;
+    }
+
     public boolean isFirstContact() {
         return number == 0;
     }

@@ -11,7 +11,9 @@ import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.client.LookupObserver;
 import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.lab.history.Exposures.Overlap;
 import org.hollowmere.lab.history.Exposures.Part;
@@ -30,6 +32,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     private final Runnable countDatagram;
     private final TrafficMeter meter;
     private final LookupObserver driver;
+    private final boolean tracing;
     private final List<Path> paths = new ArrayList<>(6);
     private final Exposures exposures = new Exposures();
 
@@ -52,7 +55,9 @@ final class DestinationRecorder implements Instruments.OfDestination {
             Timebase time,
             Runnable countDatagram,
             TrafficMeter meter,
-            LookupObserver driver) {
+            LookupObserver driver,
+            boolean tracing) {
+        this.tracing = tracing;
         this.driver = driver;
         this.destination = destination;
         this.history = history;
@@ -103,6 +108,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     @Override
     public void onSent(int tunnel, Contact to, boolean toGateway, int length, TraceTag label) {
         countDatagram.run();
+        if (tracing && now() >= 0) trace(tunnel, to, label);
         meter.onDatagram(label.purpose(), length, toGateway ? 2 : 1);
         int[] hops = Objects.requireNonNull(path(tunnel), "a datagram in a tunnel that is long out of service").hops;
         var parts = new ArrayList<Part>(3);
@@ -126,6 +132,29 @@ final class DestinationRecorder implements Instruments.OfDestination {
         }
     }
 
+    private void trace(int tunnel, Contact to, TraceTag label) {
+        history.add(
+                Kind.SENT,
+                destination,
+                now(),
+                label.purpose().ordinal(),
+                tunnel,
+                names.router(to.endpoint()),
+                label.owner() instanceof Stream stream ? names.destination(stream.peer()) : NOBODY,
+                label.numbers().stream().min(Long::compare).orElse((long) NOBODY),
+                label.passedTo() == null
+                        ? NOBODY
+                        : names.router(label.passedTo().endpoint()),
+                label.replyTo() == null ? NOBODY : tunnelOf(label.replyTo()));
+    }
+
+    @Override
+    public void onNotice(int tunnel, Notice notice, Contact from) {
+        if (!tracing || now() < 0) return;
+        int hop = names.router(from.endpoint());
+        history.add(Kind.NOTICE, destination, now(), tunnel, notice.kind().ordinal(), hop, notice.waitMillis());
+    }
+
     @Override
     public void onEmptyCell() {
         meter.onEmptyCell();
@@ -134,10 +163,8 @@ final class DestinationRecorder implements Instruments.OfDestination {
     @Override
     public void onPublishing(LeaseSet leaseSet) {
         for (Lease lease : leaseSet.leases()) {
-            int tunnel = NOBODY;
-            for (Path path : paths) if (path.leaseId == lease.id()) tunnel = path.tunnel;
             long expires = lease.expiresAt() - time.unixZero();
-            history.add(Kind.LEASE, destination, now(), leaseSet.version(), tunnel, expires);
+            history.add(Kind.LEASE, destination, now(), leaseSet.version(), tunnelOf(lease), expires);
         }
     }
 
@@ -156,6 +183,11 @@ final class DestinationRecorder implements Instruments.OfDestination {
     @Override
     public void onReplicas(List<Contact> floodfills) {
         driver.onReplicas(floodfills);
+    }
+
+    private int tunnelOf(Lease lease) {
+        for (Path path : paths) if (path.leaseId == lease.id()) return path.tunnel;
+        return NOBODY;
     }
 
     private @Nullable Path path(int tunnel) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.client.TraceTag.Purpose;
 import org.hollowmere.core.tunnel.client.TunnelObserver.BuildResult;
 import org.hollowmere.core.tunnel.client.TunnelObserver.Ending;
@@ -73,6 +74,16 @@ public enum Kind {
             flag("cached"),
             number("version"),
             number("first_expiry")),
+    SENT(
+            Subject.DESTINATION,
+            word("purpose", Purpose.class),
+            number("tunnel"),
+            number("to"),
+            number("peer"),
+            number("seq"),
+            number("replica"),
+            number("reply_tunnel")),
+    NOTICE(Subject.DESTINATION, number("tunnel"), word("kind", Notice.Kind.class), number("from"), number("wait_ms")),
 
     CONVERSATION(Subject.CONVERSATION, number("sender"), number("target")),
     SCHEDULED(Subject.CONVERSATION, number("message"), number("size")),

@@ -43,6 +43,7 @@ public final class Recorder implements Instruments {
     private long forwarded;
     private long droppedOverReservation;
     private long datagrams;
+    private boolean tracing;
 
     public Recorder(
             int router, HistoryWriter history, Names names, Timebase time, long trafficMillis, Instruments conduct) {
@@ -53,6 +54,11 @@ public final class Recorder implements Instruments {
         this.conduct = conduct;
         meter = new TrafficMeter(router, history, time, trafficMillis);
         intervalStart = startOfInterval(now());
+    }
+
+    /** Also records each datagram and notice of the destinations that open from now on. */
+    public void trace() {
+        tracing = true;
     }
 
     /** The driver passes every packet that the router receives through this. */
@@ -101,7 +107,7 @@ public final class Recorder implements Instruments {
         int destination = names.destination(address);
         if (destination == HistoryWriter.NOBODY) return new OfDestination() {};
         return new DestinationRecorder(
-                destination, history, names, time, () -> datagrams++, meter, conduct.destination(address));
+                destination, history, names, time, () -> datagrams++, meter, conduct.destination(address), tracing);
     }
 
     @Override

@@ -60,7 +60,7 @@ final class RandomScenario {
     /** Blinded keys change at midnight, so many runs cross it. */
     static Settings settings(long seed, boolean standInCrypto, boolean unlisted) {
         long beforeMidnight = new SeededRandom(seed).stream("start").nextLong(400_000);
-        return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), true, unlisted);
+        return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), true, unlisted, false);
     }
 
     private ObjectNode file() {

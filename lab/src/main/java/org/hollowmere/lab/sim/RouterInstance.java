@@ -81,6 +81,7 @@ final class RouterInstance {
                 clock.timebase(),
                 world.plan().scenario().durationMillis(),
                 byzantine == null ? honest : byzantine);
+        if (world.settings().traced()) recorder.trace();
         PacketSink network = network(socket);
         processor.beginTurn(clock.now());
         boolean unlisted = world.settings().unlisted() && planned.line().hasNat();

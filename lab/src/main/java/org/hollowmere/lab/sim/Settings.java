@@ -11,16 +11,22 @@ import org.hollowmere.core.crypto.SodiumCrypto;
  * @param start the true time at which the run begins
  * @param unruly whether some applications acknowledge late or never, or close streams at random
  * @param unlisted whether the routers behind NAT are unlisted servers, as a router with no options is
+ * @param traced whether the history has every datagram and notice
  */
-public record Settings(int threads, boolean standInCrypto, Instant start, boolean unruly, boolean unlisted) {
+public record Settings(
+        int threads, boolean standInCrypto, Instant start, boolean unruly, boolean unlisted, boolean traced) {
     private static final Instant NOON = Instant.parse("2027-01-04T12:00:00Z");
 
     public Settings(int threads, boolean standInCrypto, Instant start, boolean unruly) {
-        this(threads, standInCrypto, start, unruly, false);
+        this(threads, standInCrypto, start, unruly, false, false);
     }
 
     public static Settings of(int threads, boolean standInCrypto) {
         return new Settings(threads, standInCrypto, NOON, false);
+    }
+
+    Settings withTrace(boolean on) {
+        return new Settings(threads, standInCrypto, start, unruly, unlisted, on);
     }
 
     Crypto newCrypto() {

@@ -66,6 +66,11 @@ public final class SimCommand implements Callable<Integer> {
             description = "Print a summary of the routers' status every S virtual seconds.")
     private int statusSeconds;
 
+    // Lets `lab why` follow slow messages to their causes. Off because the history is then several times as large. Turn
+    // it on to study a tail. See journal/decisions/the-tail-in-outages.md.
+    @Option(names = "--trace", description = "Record every datagram and notice, for `lab why`.")
+    private boolean trace;
+
     // Finds broken promises in networks that nobody wrote down: 24 of the first 400 seeds failed. Off because `sim`
     // otherwise runs the scenario that it is given. Turn it on after a change to the router. See
     // journal/measurements/sim-fault-search.md.
@@ -202,7 +207,7 @@ public final class SimCommand implements Callable<Integer> {
         try {
             var progress = new Progress(plan, System.err, 1000L * statusSeconds);
             var memorySampler = new MemorySampler(plan);
-            Run run = Simulation.run(plan, settings, directory, replay, (simulation, now) -> {
+            Run run = Simulation.run(plan, settings.withTrace(trace), directory, replay, (simulation, now) -> {
                 progress.onProgress(simulation, now);
                 memorySampler.onProgress(simulation, now);
             });

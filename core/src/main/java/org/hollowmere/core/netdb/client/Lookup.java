@@ -174,7 +174,12 @@ final class Lookup {
             flight.onAcknowledged();
             onReply(ask, direct ? replica : null, reply);
         });
-        var traceTag = new TraceTag(TraceTag.Purpose.LOOKUP, this, List.of(0L), replica.contact());
+        var traceTag = new TraceTag(
+                TraceTag.Purpose.LOOKUP,
+                this,
+                List.of(0L),
+                replica.contact(),
+                pair.in().lease());
         tunnelRpc.send(pair, cacheNode, new NetDbRequest.Lookup(key, table.position(replica), replyTo), traceTag);
         return timeout;
     }

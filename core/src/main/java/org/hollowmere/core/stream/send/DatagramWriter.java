@@ -24,6 +24,7 @@ final class DatagramWriter {
     record Datagram(byte[] bytes, TraceTag tag) {}
 
     private final StreamEnvironment env;
+    private final StreamSender.Owner stream;
     private final GarlicSession session;
     private final SendBuffer sendBuffer;
     private final ReplyLeases replyLeases;
@@ -38,11 +39,13 @@ final class DatagramWriter {
 
     DatagramWriter(
             StreamEnvironment env,
+            StreamSender.Owner stream,
             GarlicSession session,
             SendBuffer sendBuffer,
             ReplyLeases replyLeases,
             LossDetector lossDetector) {
         this.env = env;
+        this.stream = stream;
         this.session = session;
         this.sendBuffer = sendBuffer;
         this.replyLeases = replyLeases;
@@ -105,7 +108,7 @@ final class DatagramWriter {
     }
 
     private TraceTag tag(TraceTag.Purpose purpose, List<Long> messages) {
-        return new TraceTag(purpose, sendBuffer, messages, null);
+        return new TraceTag(purpose, stream, messages, null);
     }
 
     private byte[] seal(Route route, Cloves cloves, List<Slice> slices) {

@@ -135,7 +135,7 @@ public final class StreamSender implements Sender {
         this.probeTimer = new ProbeTimer(env);
         this.initPacer = new SessionInitPacer(env);
         this.hedging = new HedgingPolicy(env, session, lossDetector, pendingAcks, initPacer);
-        this.writer = new DatagramWriter(env, session, sendBuffer, replyLeases, lossDetector);
+        this.writer = new DatagramWriter(env, owner, session, sendBuffer, replyLeases, lossDetector);
     }
 
     public GarlicSession session() {

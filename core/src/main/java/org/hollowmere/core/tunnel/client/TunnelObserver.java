@@ -2,6 +2,7 @@ package org.hollowmere.core.tunnel.client;
 
 import java.util.List;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.tunnel.cell.Notice;
 
 /** What happens to one destination's tunnels. Tunnels are numbered by their owner, from 0. */
 public interface TunnelObserver {
@@ -35,6 +36,9 @@ public interface TunnelObserver {
 
     /** A datagram went out through {@code tunnel}, to a gateway or a floodfill. */
     default void onSent(int tunnel, Contact to, boolean toGateway, int length, TraceTag tag) {}
+
+    /** The hop {@code from} has reported something. */
+    default void onNotice(int tunnel, Notice notice, Contact from) {}
 
     /** An empty cell was sent or asked for, to see whether a tunnel works. */
     default void onEmptyCell() {}
