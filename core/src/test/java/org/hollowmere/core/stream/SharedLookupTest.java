@@ -13,6 +13,23 @@ class SharedLookupTest {
     private final FakeDestination bob = world.destination();
 
     @Test
+    void theyAllSendAsSoonAsThatOneDoes() {
+        world.lookupTimeout = 1;
+        var letters = new ArrayList<Letter>();
+        for (int i = 0; i < 20; i++) {
+            letters.add(alice.app().send(alice.app().connect(bob.address), 100));
+            world.run(700);
+        }
+        world.lookupTimeout = 0;
+
+        Letter newest = alice.app().send(alice.app().connect(bob.address), 100);
+        world.run(world.lookupMillis + 4L * world.mostTunnelMillis + 100);
+
+        assertThat(newest.delivered).isTrue();
+        assertThat(letters).filteredOn(letter -> !letter.delivered).isEmpty();
+    }
+
+    @Test
     void onceOneStreamHasFoundThePeerTheOthersDoNotWaitForTheBudget() {
         world.lookupTimeout = 1;
         var letters = new ArrayList<Letter>();

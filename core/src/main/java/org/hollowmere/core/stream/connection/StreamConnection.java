@@ -197,9 +197,14 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     @Override
     public void onFound(LeaseSet found) {
         lookups.onAnswer();
-        context.scheduler().flowTo(peer).onFound(found.version());
         learn(found);
         context.streamTable().onFound(peer, found);
+    }
+
+    void onFoundByAnother(LeaseSet found) {
+        if (ended || !lookups.isPutOff()) return;
+        if (found.version() > version) learn(found);
+        else context.streamTable().awaitLookup(this);
     }
 
     boolean hasSession() {
@@ -456,6 +461,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         if (streamSender != null) streamSender.advance();
         if (streamSender == null ? !sendBuffer.isEmpty() : streamSender.wantsLookup()) {
             lookups.ask(peer, version, !sendBuffer.isEmpty(), streamSender != null && streamSender.owesLeases(), this);
+            if (lookups.isPutOff()) context.streamTable().awaitLookup(this);
         }
         if (streamSender != null && streamSender.takeRecheck()) {
             lookups.askNow(peer, streamSender.isBarred() ? version : NO_VERSION, this);

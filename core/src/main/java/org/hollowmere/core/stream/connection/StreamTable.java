@@ -1,7 +1,10 @@
 package org.hollowmere.core.stream.connection;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.garlic.LeaseSet;
@@ -26,6 +29,9 @@ final class StreamTable {
     private final LinkedHashSet<StreamConnection> open = new LinkedHashSet<>(2);
     private final LinkedHashSet<StreamConnection> lingering = new LinkedHashSet<>(2);
     private final ExpiringMap<Address, Found> lastFound;
+
+    /** By peer, the open streams that want a lease set and may not ask for one yet. */
+    private final Map<Address, Set<StreamConnection>> awaitingLookup = new HashMap<>(0);
 
     /** Apart from the application's own, which strangers therefore cannot push out. */
     final AcceptedPlaces acceptedPlaces;
@@ -60,10 +66,16 @@ final class StreamTable {
         open.add(stream);
     }
 
-    /**
-     * When one stream's lookup shows a restart, tells the other streams to that peer, so that they need not time out.
-     */
+    void awaitLookup(StreamConnection stream) {
+        awaitingLookup
+                .computeIfAbsent(stream.peer(), _ -> new LinkedHashSet<>(2))
+                .add(stream);
+    }
+
+    /** Passes what one stream has found to those that wait to ask. A restart is told to all, so that none need time out. */
     void onFound(Address peer, LeaseSet found) {
+        Set<StreamConnection> waiting = awaitingLookup.remove(peer);
+        if (waiting != null) waiting.forEach(stream -> stream.onFoundByAnother(found));
         Found before = lastFound.get(peer);
         lastFound.put(peer, new Found(found.incarnation(), found.leases()));
         if (before == null || before.incarnation == found.incarnation()) return;
@@ -79,6 +91,8 @@ final class StreamTable {
 
     void onEnded(StreamConnection stream) {
         open.remove(stream);
+        Set<StreamConnection> waiting = awaitingLookup.get(stream.peer());
+        if (waiting != null && waiting.remove(stream) && waiting.isEmpty()) awaitingLookup.remove(stream.peer());
         acceptedPlaces.onEnded(stream);
         lingering.add(stream);
     }

@@ -63,8 +63,6 @@ public final class PeerFlow {
     private long restUntil = Long.MIN_VALUE;
     private long overflowedAt = Long.MIN_VALUE;
     private long lookupTurnAt = Long.MIN_VALUE;
-    private long foundAt = Long.MIN_VALUE;
-    private long foundVersion;
 
     PeerFlow(Timers timers, StreamRtt roundTrips, Consumer<ReadyQueue> onSendable) {
         this.timers = timers;
@@ -163,16 +161,6 @@ public final class PeerFlow {
         if (timers.now() < lookupTurnAt) return false;
         lookupTurnAt = timers.now() + RestartTimers.MAX_LOOKUP_PAUSE;
         return true;
-    }
-
-    public void onFound(long version) {
-        foundVersion = version;
-        foundAt = timers.now();
-    }
-
-    /** Whether a lookup has found a version above {@code newerThan} after that time, so that the cache has it. */
-    public boolean wasFoundAfter(long time, long newerThan) {
-        return foundAt > time && foundVersion > newerThan;
     }
 
     public long lookupTurnAt() {

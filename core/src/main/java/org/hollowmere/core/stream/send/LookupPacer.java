@@ -39,7 +39,7 @@ public final class LookupPacer {
         notBefore = lookupsSincePeerHeard == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || env.now() < notBefore) return;
         // The first lookup does not use the retry budget.
-        if ((newerThan >= 0 || lookupsSincePeerHeard > 0) && !mayRetry(peer, newerThan)) return;
+        if ((newerThan >= 0 || lookupsSincePeerHeard > 0) && !mayRetry(peer)) return;
         askNow(peer, newerThan, answer);
     }
 
@@ -52,16 +52,19 @@ public final class LookupPacer {
 
     /**
      * Without retry budget a lookup waits up to 10 s, but one of each peer's streams may go sooner to detect a restart.
-     * One that the cache will answer costs nothing.
      */
-    private boolean mayRetry(Address peer, long newerThan) {
+    private boolean mayRetry(Address peer) {
         PeerFlow flow = scheduler.flowTo(peer);
-        if (flow.wasFoundAfter(answeredAt, newerThan)) return true;
         long overdueAt = answeredAt + OVER_BUDGET_GAP_MILLIS;
         if (env.now() >= overdueAt || flow.retries.takeRetry()) return true;
         if (flow.takeLookupTurn()) return true;
         notBefore = Math.min(overdueAt, flow.lookupTurnAt());
         return false;
+    }
+
+    /** Whether the last request is waiting out a pause. */
+    public boolean isPutOff() {
+        return !asking && env.now() < notBefore;
     }
 
     public void onAnswer() {
