@@ -9,6 +9,7 @@ final class SubnetShare {
     final SharedBuffer.Account frames;
     final SharedBuffer.Account signals;
     final Group<Uplink.Sender> control = new Group<>();
+    final Group<Uplink.Sender> ownControl = new Group<>();
     final Group<Uplink.Sender> expedited = new Group<>();
     final Group<Uplink.Sender> own = new Group<>();
     final Group<Uplink.Sender> bestEffort = new Group<>();

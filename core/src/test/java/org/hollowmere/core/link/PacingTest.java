@@ -6,6 +6,8 @@ import static org.hollowmere.core.link.Link.Priority.BEST_EFFORT;
 import static org.hollowmere.core.link.Link.Priority.EXPEDITED;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.env.MemoryPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +168,22 @@ class PacingTest {
         a.links.favourOwnTunnelsUntil(network.now + 5_000);
         network.run(5_000);
         assertThat((guard.received.size() - before) / 5).isGreaterThan(70);
+    }
+
+    @Test
+    void aSignalToOurOwnGuardDoesNotWaitForThoseToAllOtherNeighbours() {
+        Node a = network.add(200);
+        Node guard = network.add();
+        Link own = requireNonNull(a.links.dialApart(guard.contact()));
+        own.hold();
+        List<Link> others =
+                Stream.generate(network::add).limit(100).map(a::dial).toList();
+        network.run(5_000);
+
+        others.forEach(link -> link.signal(Node.frame(0, 300)));
+        own.signal(Node.frame(0, 300));
+
+        assertThat(network.runUntil(() -> !guard.received.isEmpty())).isLessThan(400);
     }
 
     @Test
