@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.time.RestartTimers;
+import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.cell.Notice;
+import org.hollowmere.core.tunnel.client.OwnedTunnel;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.junit.jupiter.api.Tag;
@@ -52,6 +56,41 @@ class FailoverTest {
         long since = network.now();
         network.runUntil(tunnel::isStalled);
         assertThat(network.now() - since).isLessThan(700);
+    }
+
+    @Test
+    void whenEveryPublishedLeaseHasStalledTheFirstReplacementIsPublishedAtOnce() {
+        network.run(20_000);
+        network.runUntil(() -> alice.lastSentAt == network.now()); // The next renewal is then 7 s away.
+        List<Tunnel.Inbound> old = alice.tunnels().inbound();
+        for (Tunnel.Inbound tunnel : old) {
+            ((OwnedTunnel) tunnel)
+                    .onNotice(new Notice(Notice.Kind.LEAVING), tunnel.lease().gateway());
+        }
+
+        network.runUntil(() -> !old.containsAll(alice.tunnels().inbound()));
+        Lease replacement = alice.tunnels().inbound().getFirst().lease();
+        network.run(RestartTimers.MAX_PUBLICATION_DELAY + 10);
+
+        assertThat(alice.leaseSet().leases()).contains(replacement);
+    }
+
+    @Test
+    void aGatewayWithAQueueBehindAStallDoesNotSayThatItIsBusy() {
+        App bob = home.hostUnpublished();
+        network.run(6_000);
+        Lease lease = alice.tunnels().inbound().getFirst().lease();
+        Contact middle = ((OwnedTunnel) alice.tunnels().inbound().getFirst()).circuit.hops.get(1);
+        Tunnel.Outbound out = bob.tunnels().outbound().stream()
+                .filter(tunnel -> !tunnel.hasInnerHop(middle))
+                .findFirst()
+                .orElseThrow();
+
+        network.cutOff.add(middle.endpoint());
+        for (int step = 0; step < 200; step++, network.run(10))
+            out.send(lease, new byte[900], TraceTag.of(TraceTag.Purpose.PROBE));
+
+        assertThat(bob.notices).contains(Notice.Kind.TARGET_STALLED).doesNotContain(Notice.Kind.TARGET_BUSY);
     }
 
     @Test

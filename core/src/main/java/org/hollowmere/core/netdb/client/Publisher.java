@@ -86,6 +86,7 @@ public final class Publisher implements Publication.Listener {
     private final Timer announcement;
     private final TreeMap<Long, Publication> byDay = new TreeMap<>();
     private @Nullable LeaseSet current;
+    private List<Tunnel.Inbound> publishedTunnels = List.of();
     private long renewedAt = Long.MIN_VALUE;
     private long acknowledged;
     private long announced;
@@ -122,12 +123,16 @@ public final class Publisher implements Publication.Listener {
      * times.
      */
     public void onTunnelsChanged() {
-        List<Lease> leases = leases();
-        List<Lease> published = current == null ? List.of() : current.leases();
-        long stillGood = published.stream().filter(leases::contains).count();
-        boolean outgrown = leases.size() > Math.max(2, published.size());
-        if (stillGood == 0 || outgrown || !renewal.isSet()) renewWithin(RestartTimers.MAX_PUBLICATION_DELAY);
-        else if (leases.size() < published.size()) renewWithin(WITHDRAW_WITHIN_MILLIS);
+        List<Tunnel.Inbound> inbound = subject.tunnels.inbound();
+        boolean allGone = publishedTunnels.stream().noneMatch(inbound::contains);
+        List<Tunnel.Inbound> sound =
+                inbound.stream().filter(tunnel -> !tunnel.isImpaired()).toList();
+        boolean onlyNewAreSound = !sound.isEmpty() && sound.stream().noneMatch(publishedTunnels::contains);
+        boolean outgrown = inbound.size() > Math.max(2, publishedTunnels.size());
+        boolean replacedAFailure = publishedTunnels.stream().anyMatch(old -> old.isFailing() && !inbound.contains(old));
+        if (allGone || onlyNewAreSound || outgrown || !renewal.isSet())
+            renewWithin(RestartTimers.MAX_PUBLICATION_DELAY);
+        else if (replacedAFailure || inbound.size() != publishedTunnels.size()) renewWithin(WITHDRAW_WITHIN_MILLIS);
     }
 
     /**
@@ -244,6 +249,7 @@ public final class Publisher implements Publication.Listener {
                     .renew(newest);
         }
         renewedAt = env.now();
+        publishedTunnels = subject.tunnels.inbound();
         // Independent jitter keeps renewal times from linking two destinations on one router.
         long period = isFindable() ? RENEW_EVERY_MILLIS : RestartTimers.PUBLICATION_RETRY;
         renewal.after(period - env.random().nextLong(period / 8));

@@ -67,8 +67,10 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
         if (taken) relay.forward((bytes, from, count) -> enqueue(source, bytes, from, count), datagram, at, length);
         else if (!reserved) ledger.onOverReservation();
         checkLedger();
-        if (!taken) return Nack.BUSY;
+        // A queue behind a stall is no sign of a crowd, and "busy" would make senders hold back from the other leases
+        // too.
         if (terms.near().isSuspected() || relay.timers().now() < stalledUntil) return Nack.STALLED;
+        if (!taken) return Nack.BUSY;
         return standing && waitMillis(source) >= CoDel.TARGET_MILLIS ? Nack.DELAYED : null;
     }
 

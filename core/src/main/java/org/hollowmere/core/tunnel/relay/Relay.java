@@ -138,6 +138,13 @@ public final class Relay {
         }
     }
 
+    /** Called for frames of every layer, since a floodfill's work can fill the line when no tunnel is left. */
+    public void shedIfOverloaded() {
+        if (!shedder.shouldAskToLeave()) return;
+        askToLeave();
+        links.favourOwnTunnelsUntil(shedder.sheddingUntil());
+    }
+
     public void reportLag(long millis) {
         admission.reportLag(millis);
     }
@@ -245,11 +252,6 @@ public final class Relay {
     /** Calls {@code onward} at once, unless the lab has installed instruments that delay, alter or drop traffic. */
     void forward(RelayInstruments.Onward onward, byte[] buffer, int offset, int length) {
         forwarded++;
-        if (shedder.shouldAskToLeave()) {
-            askToLeave();
-            links.favourOwnTunnelsUntil(shedder.sheddingUntil());
-        }
-
         instruments.forward(onward, buffer, offset, length);
     }
 
