@@ -56,6 +56,7 @@ What each objection changed, and what shows that it is needed:
 | `seats.pml`: three starts of any kind on five machines | 9,540,241 | 13 of 13 |
 | `seats-clocks.pml`: three starts, in any order of their clocks, on four | 6,096,218 | 2 of 2 |
 | `seats-liar.pml`: five starts beside a liar | 278,272 | 2 of 2 |
+| `overdue.pml`: [a record past its date](../bugs/old-disk-revives-an-expired-tip.md), with any number of starts | 3,480 | 4 of 4 |
 
 With the second round, the check that a donor's view equals the host's is no longer needed within these bounds (`ANY_VIEW` holds in 13,962,706 states). The code keeps it.
 Not modelled: chunks, expiry, floors, founding, the copying from former holders, and a twin together with a wrong clock. The search has all but expiry.
@@ -113,6 +114,8 @@ Each tip and each check that began between the set-up and the end of the faults 
 
 So a source fails about twice as often. The causes were not counted apart. By reading, they are that one host's answer is no longer believed, and that two empty disks close a newsroom until a person acts,
 which these stories' administrator seldom does before the end. The old default was two hosts, and the new is three: between those, tips that are confirmed go from 59% to 73%, and those not sent from 17% to 23%.
+
+**Since then** a source may [write to one host](writing-to-one-host.md), which has the causes and the present comparison. It counts somewhat differently, for all three versions.
 
 ## Speed
 

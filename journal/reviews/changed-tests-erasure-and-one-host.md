@@ -8,3 +8,8 @@ Nobody else has checked this list yet.
 | `aRemovedJournalistCannotAskThat` | The request names the tip by its id | The format changed |
 | `norIfTheJournalistWhoDeletedItHasLeft` | No longer expected to fail | Fixed |
 | The newsroom's search, `KEPT` | Any desk may delete a reply that was not sealed to a journalist who has since deleted its thread. Tips are judged as before | That is the cure |
+| T57 | It said that nothing is sealed on one host's word, even with consent. A tip now may be, with consent. **This asks less of the product** than the store first did, and more than `179b17f6` | [Two hosts stopped while either was down](../decisions/writing-to-one-host.md), and T19's second story could not be kept beside it |
+| `two_hosts_one_down_one_restarted` | It has the claims of `179b17f6` again, and the receipt must say one disk | The same |
+| `the_last_host_comes_back_with_a_disk_from_before_another` | The tip that must be refused withholds consent, which `--testnet` gave. The removed journalist's desk must be refused too | The same |
+| `aHostThatShowsTheRosterOfItsTimeAloneIsNotBelieved` | The directory can be viewed. It must bring a warning, a tip without consent must be refused and not stored, and replies must not be read | The same |
+| `itsHostSignsForNothingAndHasNotCaughtUpUntilThatEnds` | The tip is refused for want of consent, with that sentence | The same |

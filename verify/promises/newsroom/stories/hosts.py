@@ -11,20 +11,22 @@ async def two_hosts_one_down_one_restarted(room):
     two.kill()
     one.restart()
     await sleep(25)
-    listing, visit, *refused = await asyncio.gather(
+    listing, visit, refused, agreed = await asyncio.gather(
         room.inbox("Ada"),
         room.replies("s"),
         room.send("t", options=["--no-send-unchecked"]),
         room.send("u", options=["--send-unchecked"]),
     )
     room.claim("T13", warned(listing) and warned(visit), "a restarted host is not believed alone", listing, visit)
-    told = all(tip.code and tip.says(*NOT_BELIEVED) for tip in refused)
-    room.claim("T57", told, "nothing is sealed on one host's word, even with consent", *refused)
+    nothing = refused.code and refused.says("nothing was sent", "Nothing was sent")
+    room.claim("T57", nothing, "without consent nothing is sealed on one host's word", refused)
+    told = not agreed.code and agreed.says("cannot check") and agreed.rows[-1]["state"] == "one_disk"
+    room.claim("T20", told, "with consent it is sent, after a warning, and said to be on one disk", agreed)
     two.start()
     await room.settled()
     inbox = await room.inbox("Ada")
     room.claim("T1", whole(inbox, before), "the earlier tip arrives once both are back", inbox)
-    room.claim("T20", not any(inbox.row(tip.msg) for tip in refused), "the refused tips do not", inbox)
+    room.claim("T20", whole(inbox, agreed) and not inbox.row(refused.msg), "so does the provisional one, alone", inbox)
 
 
 @story("hosts")
@@ -398,8 +400,9 @@ async def the_last_host_comes_back_with_a_disk_from_before_another(room):
     three.kill()
     one.come_back(old)
     await sleep(110)
-    refused = await room.send("s")
-    room.claim("T13", refused.code and refused.says(*NOT_BELIEVED), "it is not believed alone", refused)
+    refused, listing = await asyncio.gather(room.send("s", options=["--no-send-unchecked"]), room.desk("list", "Ben"))
+    told = refused.code and refused.says("cannot check") and listing.code and listing.says(*NOT_BELIEVED)
+    room.claim("T13", told, "it is not believed alone", refused, listing)
     await room.replace(2)
     await room.replace(3, "--lost")
     await room.publish(accept_loss=True)

@@ -190,8 +190,13 @@ class RemovedJournalistTest {
             Wire.showDirectory(newsroom, 1, old);
 
             newsroom.cutOff(2);
-            assertThatThrownBy(() -> newsroom.dial().viewDirectory(1))
-                    .hasMessageStartingWith(Text.of("problem_one_host"));
+            assertThatThrownBy(() -> newsroom.dial().directory(1)).hasMessageStartingWith(Text.of("problem_one_host"));
+            SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
+            assertThat(visit.rosterWarning()).contains(Text.of("source_one_roster"));
+            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
+                    .hasMessageStartingWith(Text.of("problem_unchecked_roster"));
+            assertThatThrownBy(visit::read).hasMessageStartingWith(Text.of("problem_one_host"));
+            assertThat(newsroom.itemsAt(1)).isEmpty();
 
             // Nor are two, by someone whose invitation is newer.
             newsroom.admin.renew(35, 30);

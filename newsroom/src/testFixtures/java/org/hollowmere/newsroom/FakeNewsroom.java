@@ -410,6 +410,11 @@ final class FakeNewsroom implements AutoCloseable {
         return visit;
     }
 
+    SourceSession visitWithoutReading(SourceKeys source) throws Problem {
+        HostGroup hosts = dial();
+        return new SourceSession(hosts, hosts.viewDirectory(1), source);
+    }
+
     int send(SourceKeys source, String text, Attachment... files) throws Problem {
         return visit(source)
                 .send(text, List.of(files), Upload.ProgressListener.NONE)

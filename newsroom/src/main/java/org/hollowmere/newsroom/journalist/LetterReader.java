@@ -21,6 +21,7 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.SeenItems.Seen;
 import org.hollowmere.newsroom.journalist.SeenItems.State;
 import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.MailFetch;
 import org.hollowmere.node.problem.Problem;
@@ -49,20 +50,25 @@ final class LetterReader implements MailFetch.Reader {
     private final Inbox inbox;
     private final SeenItems seen;
     private final Roster roster;
+
+    /** One host alone could hide a dismissal, so replies and erasures wait for a second. */
+    private final boolean knowsAuthors;
+
     private final Today today;
     private final MissingReplies missingReplies;
     private final ColleaguesErasures erasures;
     private final Map<ItemId, Tombstone> tombstones = new LinkedHashMap<>();
 
-    /** Whether a letter has been left for another time, because of its date. */
+    /** Whether a letter has been left for another time, because of its date or its author. */
     private boolean hasPostponed;
 
     /** @param borrowed another desk's keys, with which whatever did not open is tried again */
-    LetterReader(JournalistStore desk, Optional<Keyring> borrowed, Roster roster, Today today) {
+    LetterReader(JournalistStore desk, Optional<Keyring> borrowed, DirectoryView view, Today today) {
         this.desk = desk;
         this.borrowed = borrowed;
-        this.roster = roster;
         this.today = today;
+        roster = view.directory().roster();
+        knowsAuthors = view.hasTwoHosts();
         inbox = desk.inbox();
         seen = inbox.seen();
         missingReplies = new MissingReplies(inbox);
@@ -165,7 +171,9 @@ final class LetterReader implements MailFetch.Reader {
         JournalistId author = letter.journalist();
         Optional<String> name =
                 author == null ? Optional.of("") : roster.authorOf(letter).map(Journalist::name);
-        if (name.isEmpty()) {
+        if (author != null && !knowsAuthors) {
+            hasPostponed = true;
+        } else if (name.isEmpty()) {
             if (author != null && roster.isDismissed(author) && opened.erasure().isEmpty())
                 missingReplies.onRemovedAuthor(letter);
             // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.

@@ -11,7 +11,6 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.platform.Futures;
@@ -40,11 +39,8 @@ record Deleter(HostGroup hosts) {
                     if (round == 2 || prices.isEmpty()) break;
                     List<Entry> entries = prove(prices);
                     due = List.copyOf(prices.keySet());
-                    receipts = HostGroup.call(() -> hosts.client()
-                            .write(
-                                    entries,
-                                    new byte[0],
-                                    new Patience(Assurance.ALL, Assurance.ONE_HOST, hosts.limit())));
+                    receipts = HostGroup.call(
+                            () -> hosts.client().write(entries, new byte[0], hosts.patience(Assurance.ALL)));
                 }
             }
         } catch (Problem _) {

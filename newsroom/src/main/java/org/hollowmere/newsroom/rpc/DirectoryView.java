@@ -7,19 +7,33 @@ import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Quorum;
 
 /**
- * A directory, and the hosts that gave it, of which at least two match.
+ * A directory, and the hosts that vouch for it.
  *
  * @param week the first whose prekeys were asked for
+ * @param omitsHirings whether one host has shown some that no other would store
  */
-public record DirectoryView(KeyDirectory directory, int week, Quorum quorum) {
-    /** Whether one of the hosts serves, and so has every dismissal and deletion that all have confirmed. */
+public record DirectoryView(KeyDirectory directory, int week, Quorum quorum, boolean omitsHirings) {
+    /** Whether two hosts match, so that one hostile host cannot have chosen it. */
+    public boolean hasTwoHosts() {
+        return quorum.assurance().isAtLeast(Assurance.TWO_HOSTS);
+    }
+
+    /** Whether one of two such hosts serves, and so has every dismissal and deletion that all have confirmed. */
     public boolean isConclusive() {
+        return hasTwoHosts() && anyServes();
+    }
+
+    public boolean anyServes() {
         return HostGroup.anyServes(quorum);
     }
 
     public DirectoryView requireConclusive() throws Problem {
-        if (!isConclusive()) throw Text.problem("catching_up");
+        if (!isConclusive()) throw whyUnchecked();
         return this;
+    }
+
+    public Problem whyUnchecked() {
+        return HostGroup.faultOf(quorum);
     }
 
     /** Whether two serve, so that neither an old disk nor one hostile host can have held such a record back. */
@@ -33,6 +47,7 @@ public record DirectoryView(KeyDirectory directory, int week, Quorum quorum) {
     }
 
     public Problem problem(String key, Object... values) {
+        if (omitsHirings) return Text.problem("hosts_failing");
         Problem problem = Text.problem(key, values);
         return new Problem(qualify(problem.what()), problem.hint());
     }

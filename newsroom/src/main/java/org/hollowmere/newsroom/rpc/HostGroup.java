@@ -40,14 +40,15 @@ import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A newsroom's hosts, as a source or a journalist sees them: the store's client, in the newsroom's terms, with failures as
- * problems for people. Nothing is concluded from one host alone. That something does not exist, or has been erased, is
- * concluded only from an answer by every host.
+ * problems for people. A host that answers alone vouches for no roster, and its mail is read only if it serves. That something does
+ * not exist, or has been erased, is concluded only from an answer by every host.
  */
 public final class HostGroup {
     @FunctionalInterface
@@ -120,7 +121,7 @@ public final class HostGroup {
     public boolean follow(List<Address> addresses) throws Problem {
         try (var other =
                 new GroupClient(network(), records, View.empty(newsroom().group()), addresses)) {
-            Quorum quorum = call(() -> other.greet(new Patience(Assurance.TWO_HOSTS, Assurance.ONE_HOST, limit())));
+            Quorum quorum = call(() -> other.greet(patience(Assurance.TWO_HOSTS)));
             client.learn(other.view());
             return quorum.assurance().isAtLeast(Assurance.TWO_HOSTS);
         }
@@ -131,7 +132,7 @@ public final class HostGroup {
         return viewDirectory(weeks).requireConclusive().directory();
     }
 
-    /** The roster, with the prekeys of {@code weeks} weeks, starting with this one. Fails unless two hosts match. */
+    /** The roster, with the prekeys of {@code weeks} weeks, starting with this one. One host may be all that shows it. */
     public DirectoryView viewDirectory(int weeks) throws Problem {
         while (true) {
             int week = Days.week(Days.of(now()));
@@ -145,7 +146,7 @@ public final class HostGroup {
     public Assurance write(List<? extends NewsroomRecord> all) throws Problem {
         Assurance least = Assurance.ALL;
         for (List<Entry> batch : batchesOf(all.stream().map(records::entryOf).toList())) {
-            Receipts receipts = call(() -> client.write(batch, new byte[0], Patience.confirmed(limit())));
+            Receipts receipts = call(() -> client.write(batch, new byte[0], patience(Assurance.CONFIRMED)));
             least = Collections.min(List.of(least, receipts.took(batch).assurance()));
             if (least == Assurance.NONE) break;
         }
@@ -155,7 +156,7 @@ public final class HostGroup {
     /** What each host says that it has of these items, at one moment. Fails if none answers. */
     public Receipts check(List<ItemId> items) throws Problem {
         List<RecordId> ids = items.stream().map(Records::idOf).toList();
-        Receipts receipts = call(() -> client.check(ids, new Patience(Assurance.ALL, Assurance.ONE_HOST, limit())));
+        Receipts receipts = call(() -> client.check(ids, patience(Assurance.ALL)));
         if (receipts.holdings().isEmpty()) throw whyNot(receipts.answered());
         return receipts;
     }
@@ -210,7 +211,7 @@ public final class HostGroup {
         var deleted = new HashSet<ItemId>();
         for (List<ItemId> page : pagesOf(items)) {
             Receipts receipts = check(page);
-            requireTwo(receipts.answered());
+            requireReadable(receipts.answered());
             receipts.holdings().forEach((host, holdings) -> {
                 List<RecordId> claimed = holdings.stream()
                         .filter(holding -> holding.isDeleted() && !deleted.contains(Records.itemOf(holding.id())))
@@ -250,9 +251,14 @@ public final class HostGroup {
         return quorum.standings().values().stream().anyMatch(host -> host.state() == Standing.State.SERVING);
     }
 
-    /** Fails unless two hosts match. What all have confirmed as erased is then known, unless both disks are old. */
-    void requireTwo(Quorum quorum) throws Problem {
-        if (!quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)) throw whyNot(quorum);
+    /** Once any host has answered, the others get only a straggler's time. */
+    Patience patience(Assurance wanted) {
+        return new Patience(wanted, Assurance.ONE_HOST, limit());
+    }
+
+    /** What all hosts have confirmed as erased is then known, unless two disks are old, or the only host lies. */
+    void requireReadable(Quorum quorum) throws Problem {
+        if (!quorum.assurance().isAtLeast(Assurance.TWO_HOSTS) && !anyServes(quorum)) throw whyNot(quorum);
     }
 
     /** The client reports the hosts' failures in its results, and throws only when it is interrupted. */
@@ -270,18 +276,21 @@ public final class HostGroup {
 
     /**
      * A record that only one host shows is first written to the others. A hostile host could otherwise have letters sealed to a
-     * journalist whose hiring was never published, or to a stolen key, and show that to nobody but sources.
+     * journalist whose hiring was never published, or to a stolen key, and show that to nobody but sources. With no second host, such
+     * hirings are in the view, which is then not conclusive, but they are not remembered.
      */
     private DirectoryView readDirectory(int week, int weeks) throws Problem {
+        awaitSecondHost();
         var found = new LinkedHashMap<RecordId, Found>();
         Page last = call(() -> client.readToEnd(
                 Records.directory(week, weeks),
                 new byte[0],
                 Cursor.START,
                 _ -> true,
-                Patience.all(limit()),
+                patience(Assurance.ALL),
                 page -> page.found().forEach(each -> found.put(each.entry().id(), each))));
-        requireTwo(last.complete());
+        boolean hasTwo = last.complete().assurance().isAtLeast(Assurance.TWO_HOSTS);
+        if (!hasTwo && found.isEmpty()) throw whyNot(last.complete());
 
         var shared = new ArrayList<NewsroomRecord>();
         var lone = new ArrayList<NewsroomRecord>();
@@ -296,30 +305,50 @@ public final class HostGroup {
         remembered.stream()
                 .filter(entry -> !found.containsKey(records.entryOf(entry).id()))
                 .forEach(lone::add);
-        if (!write(lone).isAtLeast(Assurance.TWO_HOSTS)) {
-            lone.removeIf(record -> record instanceof NewsroomRecord.OfRoster(var entry)
-                    && entry.statement() instanceof RosterEntry.Hiring);
-        }
+        List<NewsroomRecord> unproved = hasTwo && write(lone).isAtLeast(Assurance.TWO_HOSTS)
+                ? List.of()
+                : lone.stream().filter(HostGroup::isHiring).toList();
+        lone.removeAll(unproved);
         shared.addAll(lone);
         if (before != null) before.entries().forEach(entry -> shared.add(new NewsroomRecord.OfRoster(entry)));
         KeyDirectory directory = NewsroomRecord.directoryOf(newsroom(), shared)
-                .orElseThrow(() -> Text.problem(anyServes(last.complete()) ? "no_roster" : "catching_up"));
+                .orElseThrow(() -> !hasTwo
+                        ? whyNot(last.complete())
+                        : Text.problem(anyServes(last.complete()) ? "no_roster" : "catching_up"));
         if (learn(directory.roster()).terms().number() < oldestRoster) throw Text.problem("old_roster");
-        return new DirectoryView(directory, week, last.complete());
+        if (hasTwo) return new DirectoryView(directory, week, last.complete(), !unproved.isEmpty());
+        shared.addAll(unproved);
+        return new DirectoryView(
+                NewsroomRecord.directoryOf(newsroom(), shared).orElseThrow(), week, last.complete(), false);
+    }
+
+    private static boolean isHiring(NewsroomRecord record) {
+        return record instanceof NewsroomRecord.OfRoster(var entry) && entry.statement() instanceof RosterEntry.Hiring;
+    }
+
+    /** A host that has been silent is hardly waited for. But much depends on a second, so it gets its full time before each reading of the directory. */
+    private void awaitSecondHost() throws Problem {
+        List<Address> all = client.hosts();
+        long suspected = all.stream().filter(client::isSuspected).count();
+        if (suspected == 0 || all.size() - suspected > 1) return;
+        var _ = call(() -> client.greet(new Patience(
+                Assurance.TWO_HOSTS, Assurance.TWO_HOSTS, network().timeouts().straggler())));
     }
 
     private Problem whyNot(Quorum quorum) {
-        boolean anyAnswered = !quorum.standings().isEmpty();
+        if (quorum.whyNot().reason() != Refusal.Reason.UNREACHABLE) return faultOf(quorum);
+        if (network().isOffline()) return Text.problem("no_network");
+        return network().lacksSafeRoute() ? Text.problem("no_safe_route") : faultOf(quorum);
+    }
+
+    static Problem faultOf(Quorum quorum) {
         return Text.problem(
                 switch (quorum.whyNot().reason()) {
                     case NOT_ALLOWED -> "not_admitted";
                     case CATCHING_UP, OUSTED -> "catching_up";
                     case OTHER_VERSION -> "hosts_version";
                     case FORGED -> "forged";
-                    case UNREACHABLE ->
-                        network().isOffline()
-                                ? "no_network"
-                                : network().lacksSafeRoute() ? "no_safe_route" : anyAnswered ? "one_host" : "no_hosts";
+                    case UNREACHABLE -> quorum.standings().isEmpty() ? "no_hosts" : "one_host";
                     default -> "hosts_failing";
                 });
     }

@@ -15,7 +15,6 @@ import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Page;
-import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Listed;
@@ -47,7 +46,7 @@ public final class MailFetch {
     }
 
     /**
-     * Returns the last page, which says how much is known. Fails unless two hosts that match begin to list.
+     * Returns the last page, which says how much is known. Fails unless two hosts that match, or one that serves, begin to list.
      *
      * @throws IOException if the reader does
      */
@@ -69,12 +68,13 @@ public final class MailFetch {
 
     private Page readFrom(Cursor after, Selection selection, byte[] credential) throws Problem, IOException {
         Predicate<Listed> wanted = line -> reader.wants(Records.itemOf(line.id()), line.isTombstone());
-        return hosts.client().readToEnd(selection, credential, after, wanted, Patience.all(hosts.limit()), this::take);
+        return hosts.client()
+                .readToEnd(selection, credential, after, wanted, hosts.patience(Assurance.ALL), this::take);
     }
 
     /** A tombstone can lie anywhere in another host's log, so they are asked, unless all of them list the item. */
     private void take(Page page) throws Problem, IOException {
-        hosts.requireTwo(page.answered());
+        hosts.requireReadable(page.answered());
         Set<ItemId> deleted = hosts.deletedAmong(page.found().stream()
                 .filter(found -> !found.entry().isTombstone()
                         && found.holders() < page.answered().standings().size())

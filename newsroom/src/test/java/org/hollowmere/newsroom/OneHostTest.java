@@ -1,0 +1,100 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.Polling;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** While one of two hosts is down, tips still travel. Nothing rests on the other's roster unless a source has agreed to it. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class OneHostTest {
+    private final FakeNewsroom newsroom;
+    private final JournalistStore ada;
+    private final SourceKeys source;
+
+    OneHostTest(@TempDir Path root) throws Exception {
+        newsroom = new FakeNewsroom(root, 2);
+        ada = newsroom.hire("Ada");
+        source = newsroom.newSource();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        newsroom.close();
+    }
+
+    @Test
+    void aSourceWhoAgreesCanWriteAndADeskReadsIt() throws Exception {
+        newsroom.stop(2);
+        SourceSession visit = newsroom.visitWithoutReading(source);
+        assertThat(visit.rosterWarning()).contains(Text.of("source_one_roster"));
+        assertThat(visit.needsConsent()).isTrue();
+        visit.allowProvisional(true);
+
+        SourceSession.Sent sent = visit.send("tip", List.of(), Upload.ProgressListener.NONE);
+
+        assertThat(sent.state()).isEqualTo("one_disk");
+        assertThat(sent.readers()).containsExactly("Ada");
+        assertThat(sent.describe()).contains(Text.of("sent_provisional"));
+        assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+    }
+
+    @Test
+    void repliesWaitForASecondHost() throws Exception {
+        JournalistStore ben = newsroom.hire("Ben");
+        newsroom.send(source, "tip");
+        newsroom.sync(ben);
+        newsroom.connect(ben).reply(source.thread().id(), "from Ben");
+        newsroom.stop(2);
+
+        newsroom.sync(ada);
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        assertThatThrownBy(() -> newsroom.connect(ada).reply(source.thread().id(), "from Ada"))
+                .hasMessageStartingWith(Text.of("problem_one_host"));
+
+        newsroom.start(2);
+        newsroom.awaitCaughtUp();
+        newsroom.sync(ada);
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "from Ben");
+    }
+
+    @Test
+    void aHostThatHasRestartedTakesATipButIsNotReadAlone() throws Exception {
+        newsroom.send(source, "tip");
+        newsroom.stop(2);
+        newsroom.stop(1);
+        newsroom.start(1);
+        Polling.await(
+                "it to answer",
+                () -> newsroom.host(1).store().standing().state().isDonor());
+
+        SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
+        assertThat(visit.rosterWarning()).contains(Text.of("source_unchecked_roster"));
+        visit.allowProvisional(true);
+        assertThat(visit.send("provisional", List.of(), Upload.ProgressListener.NONE)
+                        .state())
+                .isEqualTo("one_disk");
+        assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_catching_up"));
+        assertThat(FakeNewsroom.texts(ada)).isEmpty();
+
+        newsroom.start(2);
+        newsroom.awaitCaughtUp();
+        newsroom.sync(ada);
+        assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "provisional");
+    }
+}
