@@ -51,11 +51,6 @@ public final class Item {
             return header;
         }
 
-        /** Whether it may be stored or read today. Clocks differ, so it can have been made tomorrow. */
-        public boolean isCurrent(int today) {
-            return day <= today + 1 && today < expires;
-        }
-
         /** What hosts list it under. */
         public MailboxTag listedBox() {
             return format == ItemFormat.EARLY_1 ? box.unsigned() : box;

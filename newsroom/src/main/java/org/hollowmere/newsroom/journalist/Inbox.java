@@ -233,8 +233,7 @@ public final class Inbox {
         List<Entry> entries = index.entries()
                 .filter(entry -> threads.contains(entry.thread()))
                 .toList();
-        var deferred = new ArrayList<Deferred>();
-        vault.forEach(Vault.Kind.DEFERRED, record -> deferred.add(Deferred.read(record)));
+        var deferred = new ArrayList<>(vault.all(Vault.Kind.DEFERRED, Deferred::read));
         deferred.removeIf(reply -> !threads.contains(reply.thread));
         List<Erasure> erasures = erasuresOf(entries);
         vault.transaction(() -> {

@@ -1,7 +1,6 @@
 package org.hollowmere.newsroom.journalist;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
@@ -66,9 +65,7 @@ final class Outbox {
     }
 
     List<Reply> replies() throws IOException {
-        var replies = new ArrayList<Reply>();
-        vault.forEach(Vault.Kind.OUTBOX, record -> replies.add(Reply.read(record, newsroom)));
-        return replies;
+        return vault.all(Vault.Kind.OUTBOX, record -> Reply.read(record, newsroom));
     }
 
     void onSent(ItemId reply) throws IOException {
@@ -76,9 +73,7 @@ final class Outbox {
     }
 
     List<Tombstone> tombstones() throws IOException {
-        var tombstones = new ArrayList<Tombstone>();
-        vault.forEach(Vault.Kind.TOMBSTONE, record -> tombstones.add(Tombstone.read(record)));
-        return tombstones;
+        return vault.all(Vault.Kind.TOMBSTONE, Tombstone::read);
     }
 
     void onDeleted(Tombstone tombstone) throws IOException {
@@ -86,9 +81,7 @@ final class Outbox {
     }
 
     List<Erasure> erasures() throws IOException {
-        var erasures = new ArrayList<Erasure>();
-        vault.forEach(Vault.Kind.ERASURE_TO_SEND, record -> erasures.add(Erasure.read(record)));
-        return erasures;
+        return vault.all(Vault.Kind.ERASURE_TO_SEND, Erasure::read);
     }
 
     void onSent(Erasure erasure) throws IOException {

@@ -224,6 +224,12 @@ final class Vault implements Closeable {
         forEachTagged(kind, (_, record) -> visitor.visit(record));
     }
 
+    <T> List<T> all(Kind kind, Encoding.Reader<T> reader) throws IOException {
+        var records = new ArrayList<T>();
+        forEach(kind, record -> records.add(reader.read(record)));
+        return records;
+    }
+
     synchronized void forEachTagged(Kind kind, TaggedVisitor visitor) throws IOException {
         try {
             for (List<Row> page = page(kind, new byte[0]); !page.isEmpty(); page = page(kind, page.getLast().tag)) {

@@ -5,11 +5,6 @@ package org.hollowmere.store.platform;
  * erased, or passed over as expired, until both say that its day has come.
  */
 public record Today(int network, int machine) {
-    /** As if each clock had the other's day. */
-    public Today swapped() {
-        return new Today(/* network= */ machine, /* machine= */ network);
-    }
-
     public int earliest() {
         return Math.min(network, machine);
     }
