@@ -426,6 +426,48 @@ class RegressionStoriesTest {
         assertThat(told(play(2, 1, steps), "Ada")).anyMatch(line -> line.contains("Two hosts have confirmed it"));
     }
 
+    @Test
+    void aDeskReadsAfterTwoHostsHaveGoneBackToBeforeTheThirdWasReplaced() throws Exception {
+        Log log = play(
+                3,
+                new Step.ChangeHosts(0),
+                DONE,
+                new Begin(0, new Fault.OldDisk(13)),
+                new Begin(1, new Fault.OldDisk(14)),
+                new Step.ChangeHosts(0),
+                new End(0),
+                new End(1),
+                DONE,
+                new Fetch(0, 1),
+                DONE);
+        assertThat(told(log, "Ada")).noneMatch(line -> line.contains("cannot yet tell"));
+    }
+
+    @Test
+    void aFailedChangeOfHostsAndOnePowerCutWarnNobodyOfALoss() throws Exception {
+        Log log = playWithTwoSources(
+                2,
+                new Step.ChangeHosts(0),
+                DONE,
+                new Step.ChangeHosts(0),
+                new Begin(0, new Fault.WrongNetworkTime(Fault.ALL, Duration.ofDays(-45))),
+                new Step.Renew(3),
+                new Wait(434),
+                new Step.Skip(50),
+                new Tip(0, FILE / 2, 1, 0),
+                new Wait(162),
+                new End(0),
+                new Fetch(0, 3),
+                DONE,
+                new Tip(0, 0, 2, 0),
+                DONE,
+                new Tip(1, 0, 1, 0),
+                new Wait(81_679),
+                new Begin(1, new Fault.PowerCut(43)));
+        assertThat(told(log, "source 1")).anyMatch(line -> line.contains("have confirmed it"));
+        assertThat(log.lines()).noneMatch(line -> line.contains("may have lost"));
+    }
+
     private static List<String> told(Log log, String person) {
         return log.lines().stream()
                 .filter(line -> line.matches(".* " + person + " +is told: .*"))
