@@ -1,5 +1,7 @@
 package org.hollowmere.store;
 
+import org.hollowmere.core.crypto.Address;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -307,6 +309,50 @@ class GroupTest {
                         .orElseThrow()
                         .bytes())
                 .isEqualTo(SampleRecords.record(1).bytes());
+    }
+
+    @Test
+    void aWriteThatSparesTheSlowestHostAsksItOnlyOnceAnotherFails() throws Exception {
+        var sparing = new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, Duration.ofMinutes(2), Duration.ofMinutes(2));
+        write(THREE, SampleRecords.record(1));
+        Address caller = client.network().address();
+        group.network.tap = (from, to, _) -> {
+            if (from.equals(caller) && to.equals(group.address(2))) throw new IOException("cut");
+        };
+        write(TWO, SampleRecords.record(2));
+        var asked = new CopyOnWriteArrayList<Address>();
+        group.network.tap = (from, to, request) -> {
+            if (from.equals(caller) && new String(request, StandardCharsets.ISO_8859_1).contains("record 3.")) asked.add(to);
+        };
+
+        assertThat(write(sparing, SampleRecords.record(3)).assurance()).isEqualTo(Assurance.CONFIRMED);
+        awaitHeld(2, 3);
+        assertThat(asked).containsOnly(group.address(0), group.address(1));
+        group.kill(0);
+        assertThat(write(sparing, SampleRecords.record(4)).assurance()).isEqualTo(Assurance.CONFIRMED);
+    }
+
+    @Test
+    void aScanWithBodiesFromOneHostMissesNothingThatThisHostLacks() throws Exception {
+        write(THREE, SampleRecords.record(1), SampleRecords.record(3));
+        Address caller = client.network().address();
+        group.network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || to.equals(group.address(0))) throw new IOException("cut");
+        };
+        write(TWO, SampleRecords.record(2));
+        var ids = new ArrayList<RecordId>();
+        try (GroupClient reader = group.client(policy)) {
+            group.network.tap = (from, to, _) -> {
+                if (!from.equals(reader.network().address()) || to.equals(group.address(2))) throw new IOException("cut");
+            };
+            Optional<RecordId> after = Optional.empty();
+            do {
+                Slice slice = reader.scan(new Request.Scan(NO_CREDENTIAL, SampleRecords.BOX, after, 1 << 16, false), TWO);
+                slice.found().forEach(found -> ids.add(found.entry().id()));
+                after = slice.next();
+            } while (after.isPresent());
+        }
+        assertThat(ids).containsExactly(SampleRecords.id(1), SampleRecords.id(2), SampleRecords.id(3));
     }
 
     private Quorum write(Patience patience, Entry... entries) throws IOException {

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail;
 
+import org.hollowmere.core.wire.WireWriter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -532,7 +533,7 @@ class HostedMailTest extends MailStories {
             shelf.open(false);
             Entry late = policy.verify(sent.getFirst());
             long deadline = clock.now() + 500;
-            var offer = new Writer.Offer(late, policy.admit(late, Bytes.of(deadline), clock.today()));
+            var offer = new Writer.Offer(late, policy.admit(late, new WireWriter().u32(1).i64(deadline).toBytes(), clock.today()));
             var stall = new Writer.Offer(policy.verify(sent.get(1)), _ -> {
                 while (clock.now() < deadline + 10) Futures.sleep(Duration.ofMillis(10));
                 return Optional.empty();
@@ -638,6 +639,31 @@ class HostedMailTest extends MailStories {
         } finally {
             released.complete(true);
         }
+    }
+
+    @Test
+    void aSenderWithLittleTimeLeftFailsNobodyElse() throws Exception {
+        Arrival hurried = hurried(stored("a", 0, "held up for ten seconds, and had five"));
+
+        assertThat(storeAt(-10_000, hurried, stored("b", 0, "had a minute"))).containsExactly(LATE, SAFE);
+        reopen();
+        assertThat(texts()).containsExactly("had a minute");
+    }
+
+    @Test
+    void aBacklogComesFromOneHostAndTheOthersOnlyNameIt() throws Exception {
+        for (int seq = 0; seq < 40; seq++) store(stored("in-0123456789abcdef", seq, "x".repeat(20_000)));
+        awaitSameRecords();
+        reopen();
+        var received = new AtomicLong();
+        network.services.replaceAll((_, host) -> (from, request) -> {
+            byte[] response = host.answer(from, request);
+            if (from.equals(caller)) received.addAndGet(response.length);
+            return response;
+        });
+
+        assertThat(texts()).hasSize(40);
+        assertThat(received).hasValueLessThan(40 * 20_000 * 7 / 4);
     }
 
     private void move(MailStore old) throws Exception {

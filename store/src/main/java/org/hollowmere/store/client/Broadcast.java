@@ -1,5 +1,6 @@
 package org.hollowmere.store.client;
 
+import org.hollowmere.store.group.Seating;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -67,6 +68,19 @@ final class Broadcast<T> {
 
     /** @param success the hosts at which the request has had its effect */
     Result<T> run(Patience patience, Function<Result<T>, Quorum> success) throws InterruptedIOException {
+        Result<T> result = await(patience, success);
+        Quorum done = success.apply(result);
+        if (done.assurance().isAtLeast(Assurance.CONFIRMED)) {
+            done.failures().keySet().forEach(group::onSlowest);
+            // The other hosts will give it what it lacks.
+            for (Attempt<T> attempt : attempts.values()) {
+                if (attempt.call != null) attempt.call.abandon();
+            }
+        }
+        return result;
+    }
+
+    private Result<T> await(Patience patience, Function<Result<T>, Quorum> success) throws InterruptedIOException {
         long startedAt = Platform.current().nanoTime();
         OptionalLong enoughAt = OptionalLong.empty();
         while (true) {
@@ -84,17 +98,25 @@ final class Broadcast<T> {
             Duration left = patience.limit().minus(Futures.since(startedAt));
             if (enoughAt.isPresent())
                 left = Collections.min(List.of(left, grace(open, heard).minus(Futures.since(enoughAt.getAsLong()))));
-            if (!left.isPositive() && open.stream().allMatch(host -> attempt(host).tries > 0)) {
-                open.stream().filter(host -> attempt(host).standing == null).forEach(group::suspect);
+            List<Address> asked = open.stream().filter(host -> !isSpared(host, hosts, patience.hedgeAfter())).toList();
+            if (!left.isPositive() && asked.stream().allMatch(host -> attempt(host).tries > 0)) {
+                asked.stream().filter(host -> attempt(host).standing == null).forEach(group::suspect);
                 return result;
             }
-            open.forEach(this::sendIfDue);
+            asked.forEach(this::sendIfDue);
             // A host that has lost its seat may know of a newer view.
             if (!heard.isAtLeast(Assurance.TWO_HOSTS)
                     && Futures.hasPassed(timeouts.retry().multipliedBy(2), startedAt)) group.askFormerHosts();
             Futures.await(
                     answered, Collections.min(List.of(left, timeouts.retry().dividedBy(2))));
         }
+    }
+
+    private boolean isSpared(Address host, List<Address> hosts, Duration hedgeAfter) {
+        if (hedgeAfter.isZero() || hosts.size() < Seating.SEATS || !group.isSlowest(host) || attempt(host).tries > 0) return false;
+        List<Attempt<T>> ended = hosts.stream().map(this::attempt).filter(it -> it.tries > (it.call == null ? 0 : 1)).toList();
+        return ended.size() < 2
+                && ended.stream().allMatch(it -> it.tries == 1 && it.value != null && !it.hasRefusedARecord && !Futures.hasPassed(hedgeAfter, it.endedAt));
     }
 
     private Duration grace(List<Address> open, Assurance heard) {

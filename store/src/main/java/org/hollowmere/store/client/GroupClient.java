@@ -1,5 +1,6 @@
 package org.hollowmere.store.client;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -32,8 +33,12 @@ import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.rpc.RpcTransport;
 
-/** A group's hosts, as one caller knows them. It writes to and reads from all of them, and follows their seatings. */
-public final class GroupClient implements Store {
+/**
+ * A group's hosts, as one caller knows them. It writes to and reads from all of them, and follows their seatings.
+ * Its methods block, and any number of threads may be in them at once. Trouble at hosts is no exception,
+ * but part of the result.
+ */
+public final class GroupClient implements AutoCloseable {
     /** Takes the pages of a read. */
     @FunctionalInterface
     public interface PageReader<E extends Exception> {
@@ -46,6 +51,9 @@ public final class GroupClient implements Store {
     private final Map<Address, HostChannel> channels = new LinkedHashMap<>();
     private final Set<Address> suspected = ConcurrentHashMap.newKeySet();
     private volatile View view;
+    /** The host that was last left behind by the other two. */
+    private volatile @Nullable Address slowest;
+
     private boolean hasAskedFormerHosts;
     private long askedFormerHostsAt;
     private boolean closed;
@@ -94,7 +102,10 @@ public final class GroupClient implements Store {
         return new HostChannel(network, host, this::view, this::learn);
     }
 
-    @Override
+    /**
+     * Writes at most {@link Entry#MAX_BATCH} records, of {@link Entry#MAX_BYTES} together, in one request to each host. Each
+     * is admitted or refused by itself, in order. It can be repeated. {@link Receipts#took} is what it waits for.
+     */
     public Receipts write(List<Entry> entries, byte[] credential, Patience patience) throws InterruptedIOException {
         if (entries.stream().mapToLong(entry -> entry.bytes().length).sum() > Entry.MAX_BYTES)
             throw new IllegalArgumentException("too many bytes for one request");
@@ -102,20 +113,34 @@ public final class GroupClient implements Store {
         return receipts(put, entries.stream().map(Entry::id).toList(), patience, receipts -> receipts.took(entries));
     }
 
-    @Override
+    /** What each host has under these ids, read in order at one moment. */
     public Receipts check(List<RecordId> ids, Patience patience) throws InterruptedIOException {
         return receipts(new Request.Check(ids), ids, patience, Receipts::answered);
     }
 
-    @Override
-    public Slice scan(Tag box, Optional<RecordId> after, byte[] credential, Patience patience)
-            throws InterruptedIOException {
+    /** The next records of a box in the order of their ids, from every host, in one round trip. */
+    public Slice scan(Tag box, Optional<RecordId> after, byte[] credential, Patience patience) throws InterruptedIOException {
+        return scan(new Request.Scan(credential, box, after, Entry.MAX_BYTES, true), patience);
+    }
+
+    /**
+     * If the request is for no bodies, one host is asked for them all the same, and the others only name their records. The
+     * slice then ends before the first that this host has not given. If that leaves nothing, all are asked for bodies.
+     */
+    public Slice scan(Request.Scan request, Patience patience) throws InterruptedIOException {
+        Address donor = hosts().stream().filter(host -> !isSlowest(host)).findFirst().orElse(null);
+        // All cannot have answered without the donor, so it gets a fixed share of the time.
+        var forDonor = new Patience(patience.wanted(), Assurance.ALL, patience.limit().dividedBy(4));
         Broadcast.Result<Slice.Part> result = new Broadcast<>(
                         this,
-                        _ -> new Request.Scan(credential, box, after),
-                        answer -> Slice.Part.of(answer.as(Response.Listing.class), format, box, after))
-                .run(patience, Broadcast.Result::quorum);
-        return Slice.merge(result.values().values(), result.quorum().withoutEmptyDisks());
+                        host -> host.equals(donor) ? request.withBodies() : request,
+                        answer -> Slice.Part.of(answer.as(Response.Listing.class), format, request))
+                .run(
+                        request.bodies() ? patience : forDonor,
+                        it -> request.bodies() || it.values().containsKey(donor) ? it.quorum() : new Quorum(Map.of(), Map.of()));
+        Optional<Slice> slice = Slice.merge(result.values().values(), result.quorum().withoutEmptyDisks());
+        boolean isWhole = request.bodies() || result.quorum().assurance().isAtLeast(patience.wanted());
+        return slice.isPresent() && isWhole ? slice.get() : scan(request.withBodies(), patience);
     }
 
     /**
@@ -215,6 +240,15 @@ public final class GroupClient implements Store {
 
     void suspect(Address host) {
         suspected.add(host);
+    }
+
+    void onSlowest(Address host) {
+        slowest = host;
+    }
+
+    boolean isSlowest(Address host) {
+        Address known = slowest;
+        return host.equals(known == null ? hosts().getLast() : known);
     }
 
     void onHeard(Address host) {

@@ -69,6 +69,11 @@ public final class HostChannel implements AutoCloseable {
             return response;
         }
 
+        /** Nobody will wait for it. On a full line it then makes way for newer calls, unless it has begun to go. */
+        public void abandon() {
+            if (!response.isDone()) channel.withdraw(response);
+        }
+
         /** If the time runs out, the stream is ended, with all its calls. */
         public Answer await(Duration timeout) throws IOException {
             if (!Futures.completesWithin(response, timeout)) reset();
@@ -121,6 +126,7 @@ public final class HostChannel implements AutoCloseable {
         CompletableFuture<byte[]> response = channel.call(bytes);
         var _ = response.whenComplete((_, failure) -> {
             waitingBytes.addAndGet(-charge);
+            if (response.isCancelled()) return;
             movedAt = platform.nanoTime();
             // It may come back with an old disk.
             if (failure != null) told = null;

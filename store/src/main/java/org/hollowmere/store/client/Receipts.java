@@ -1,5 +1,6 @@
 package org.hollowmere.store.client;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -27,6 +28,13 @@ public record Receipts(Quorum answered, Map<Address, List<Holding>> holdings) {
                     ? Optional.empty()
                     : Optional.of(holding.refusal().orElse(Refusal.of(Refusal.Reason.NOT_HELD)));
         });
+    }
+
+    /** Those for a part of the request's records. */
+    public Receipts between(int from, int to) {
+        var some = new LinkedHashMap<Address, List<Holding>>();
+        holdings.forEach((host, all) -> some.put(host, all.subList(from, to)));
+        return new Receipts(answered, some);
     }
 
     /** The hosts that have the record with all its chunks. */

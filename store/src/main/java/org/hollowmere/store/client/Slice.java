@@ -1,5 +1,8 @@
 package org.hollowmere.store.client;
 
+import org.hollowmere.store.protocol.Request;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,52 +27,72 @@ import org.hollowmere.store.record.Tag;
  * @param quorum what is known of the ids up to there
  */
 public record Slice(List<Found> found, Optional<Found> floor, Optional<RecordId> next, Quorum quorum) {
-    /** One host's answer, verified. */
-    record Part(List<Entry> entries, boolean more) {
-        static Part of(Response.Listing listing, Format format, Tag box, Optional<RecordId> after) throws Malformed {
+    /** What a host says that it holds. */
+    record Line(RecordId id, long version) {}
+
+    /** One host's answer. The records are verified, and the lines are in order, without the floor. */
+    record Part(List<Line> lines, List<Entry> entries, boolean more) {
+        static Part of(Response.Listing listing, Format format, Request.Scan request) throws Malformed {
+            var lines = new ArrayList<Line>();
             var entries = new ArrayList<Entry>();
-            RecordId last = after.orElse(null);
-            for (Listed line : listing.lines()) {
-                Entry entry = format.verify(line.bytes());
-                boolean isInPlace = entry.floor().isPresent()
-                        ? entries.isEmpty()
-                        : last == null || RecordId.ORDER.compare(entry.id(), last) > 0;
-                if (!isInPlace || !entry.box().equals(box)) throw new Malformed("a record is out of place");
-                if (entry.floor().isEmpty()) last = entry.id();
-                entries.add(entry);
+            for (Listed listed : listing.lines()) {
+                var line = new Line(listed.id(), listed.version());
+                if (request.bodies() || listed.bytes().length > 0) {
+                    Entry entry = format.verify(listed.bytes());
+                    boolean isFirst = entries.isEmpty() && lines.isEmpty();
+                    if (!entry.box().equals(request.box()) || (entry.floor().isPresent() && !isFirst))
+                        throw new Malformed("a record is out of place");
+                    entries.add(entry);
+                    if (entry.floor().isPresent()) continue;
+                    line = lineOf(entry);
+                }
+                Optional<RecordId> last = lines.isEmpty() ? request.after() : Optional.of(lines.getLast().id);
+                if (!isAbove(line.id, last)) throw new Malformed("a record is out of order");
+                lines.add(line);
             }
-            if (listing.more()
-                    && entries.stream().allMatch(entry -> entry.floor().isPresent()))
-                throw new Malformed("a page is empty");
-            return new Part(entries, listing.more());
+            if (listing.more() && lines.isEmpty()) throw new Malformed("a page is empty");
+            return new Part(lines, entries, listing.more());
         }
     }
 
-    static Slice merge(Collection<Part> parts, Quorum quorum) {
-        Optional<RecordId> end = parts.stream()
-                .filter(Part::more)
-                .map(part -> part.entries.getLast().id())
-                .min(RecordId.ORDER);
-        var highest = new TreeMap<RecordId, Found>(RecordId.ORDER);
+    /** It ends before the first record whose highest version no host has given. Empty if that is the very first. */
+    static Optional<Slice> merge(Collection<Part> parts, Quorum quorum) {
+        var bodies = new LinkedHashMap<Line, Entry>();
+        var holders = new HashMap<Line, Integer>();
+        var highest = new TreeMap<RecordId, Line>(RecordId.ORDER);
         for (Part part : parts) {
-            for (Entry entry : part.entries) highest.merge(entry.id(), new Found(entry, 1), Slice::higher);
+            for (Entry entry : part.entries) {
+                bodies.putIfAbsent(lineOf(entry), entry);
+                if (entry.floor().isPresent()) holders.merge(lineOf(entry), 1, Integer::sum);
+            }
+            for (Line line : part.lines) {
+                holders.merge(line, 1, Integer::sum);
+                highest.merge(line.id, line, (a, b) -> a.version >= b.version ? a : b);
+            }
         }
-        Optional<Found> floor = highest.values().stream()
-                .filter(it -> it.entry().floor().isPresent())
-                .max(Comparator.comparing(it -> it.entry().floor().orElseThrow(), RecordId.ORDER));
+        Optional<Found> floor = bodies.values().stream()
+                .filter(it -> it.floor().isPresent())
+                .max(Comparator.comparing((Entry it) -> it.floor().orElseThrow(), RecordId.ORDER).thenComparingLong(Entry::version))
+                .map(it -> new Found(it, holders.getOrDefault(lineOf(it), 1)));
         Optional<RecordId> erased = floor.flatMap(it -> it.entry().floor());
-        List<Found> found = highest.values().stream()
-                .filter(it -> it.entry().floor().isEmpty())
-                .filter(it ->
-                        erased.isEmpty() || RecordId.ORDER.compare(it.entry().id(), erased.get()) > 0)
-                .filter(it -> end.isEmpty() || RecordId.ORDER.compare(it.entry().id(), end.get()) <= 0)
-                .toList();
-        return new Slice(
-                found, floor, end.map(id -> Collections.max(List.of(id, erased.orElse(id)), RecordId.ORDER)), quorum);
+        Optional<RecordId> end = parts.stream().filter(Part::more).map(part -> part.lines.getLast().id).min(RecordId.ORDER);
+        var found = new ArrayList<Found>();
+        for (Line line : highest.values()) {
+            if (!isAbove(line.id, erased)) continue;
+            if (end.isPresent() && isAbove(line.id, end)) break;
+            Entry entry = bodies.get(line);
+            if (entry == null && found.isEmpty()) return Optional.empty();
+            if (entry == null) end = Optional.of(found.getLast().entry().id());
+            else found.add(new Found(entry, holders.getOrDefault(line, 1)));
+        }
+        return Optional.of(new Slice(found, floor, end.map(id -> isAbove(id, erased) ? id : erased.orElseThrow()), quorum));
     }
 
-    private static Found higher(Found a, Found b) {
-        if (a.entry().version() == b.entry().version()) return new Found(a.entry(), a.holders() + b.holders());
-        return a.entry().version() > b.entry().version() ? a : b;
+    private static Line lineOf(Entry entry) {
+        return new Line(entry.id(), entry.version());
+    }
+
+    private static boolean isAbove(RecordId id, Optional<RecordId> other) {
+        return other.isEmpty() || RecordId.ORDER.compare(id, other.get()) > 0;
     }
 }

@@ -1,5 +1,6 @@
 package org.hollowmere.store.disk;
 
+import org.hollowmere.store.protocol.Request;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +39,7 @@ public record Reads(Shelf shelf) {
             long bytes = 0;
             for (RecordId id : ids) {
                 byte[] record = table.row(id).map(Row::bytes).orElse(new byte[0]);
-                if (!fits(bytes, record)) break;
+                if (!fits(bytes, record, RESPONSE_BYTES)) break;
                 records.add(record);
                 bytes += record.length;
             }
@@ -57,7 +58,7 @@ public record Reads(Shelf shelf) {
             var end = new Place(table.end().log() ^ salt, table.end().position());
             List<Listed> found = table.list(selection, hidden, after.log() == end.log() ? after.position() : 0, limit);
             List<Listed> lines = selection.inline()
-                    ? inline(table, found.stream().map(Listed::id).toList(), 0)
+                    ? inline(table, found.stream().map(Listed::id).toList(), 0, RESPONSE_BYTES)
                     : found;
             boolean more = lines.size() < found.size() || found.size() == limit;
             return new Response.Listing(
@@ -66,10 +67,11 @@ public record Reads(Shelf shelf) {
     }
 
     /** The box's floor, if it has one, and then the records above both that and {@code after}. */
-    public Response.Listing scan(Tag box, Optional<RecordId> after) throws IOException {
+    public Response.Listing scan(Request.Scan scan) throws IOException {
+Tag box = scan.box();
         return shelf.use(table -> {
             var ids = new ArrayList<RecordId>();
-            byte[] from = after.map(RecordId::reveal).orElse(new byte[0]);
+            byte[] from = scan.after().map(RecordId::reveal).orElse(new byte[0]);
             Row floor = table.floorOf(box).orElse(null);
             if (floor != null) {
                 ids.add(floor.id());
@@ -77,7 +79,8 @@ public record Reads(Shelf shelf) {
             }
             int floors = ids.size();
             ids.addAll(table.idsIn(box, from, Range.Key.LAST.id(), Entry.MAX_BATCH));
-            List<Listed> lines = inline(table, ids, floors);
+            List<Listed> lines = inline(table, ids, floors, scan.bytes());
+            if (!scan.bodies()) lines.subList(floors, lines.size()).replaceAll(it -> new Listed(it.position(), it.id(), it.version(), new byte[0]));
             return new Response.Listing(lines, table.end(), lines.size() < ids.size() || ids.size() >= Entry.MAX_BATCH);
         });
     }
@@ -143,20 +146,20 @@ public record Reads(Shelf shelf) {
     }
 
     /** @param free how many of the first ids do not count toward the size */
-    private static List<Listed> inline(RecordTable table, List<RecordId> ids, int free) throws IOException {
+    private static List<Listed> inline(RecordTable table, List<RecordId> ids, int free, int wanted) throws IOException {
         var lines = new ArrayList<Listed>();
         long bytes = 0;
         for (RecordId id : ids) {
             Row row = table.row(id).orElseThrow(() -> new Database.Damaged("an index names no row"));
-            if (!fits(bytes, row.bytes())) break;
+            if (!fits(bytes, row.bytes(), wanted)) break;
             if (lines.size() >= free) bytes += row.bytes().length;
             lines.add(new Listed(row.position(), id, row.version(), row.bytes()));
         }
         return lines;
     }
 
-    private static boolean fits(long bytes, byte[] record) {
-        return bytes == 0 || bytes + record.length <= RESPONSE_BYTES;
+    private static boolean fits(long bytes, byte[] record, int wanted) {
+ return bytes == 0 || bytes + record.length <= Math.min(wanted, RESPONSE_BYTES);
     }
 
     private static byte[] hash(List<RecordTable.Keyed> rows) {

@@ -107,10 +107,9 @@ final class Answers {
                 boolean isWhole = allowed.equals(selection) && hidden.kinds().isEmpty();
                 yield reads.list(allowed, hidden, after, Entry.MAX_BATCH, isWhole ? 0 : 2);
             }
-            case Request.Scan(byte[] credential, Tag box, Optional<RecordId> after) ->
-                policy.mayList(caller, Selection.of(List.of(), List.of(box)), credential, serving)
+            case Request.Scan scan -> policy.mayList(caller, Selection.of(List.of(), List.of(scan.box())), scan.credential(), serving)
                                 .isPresent()
-                        ? reads.scan(box, after)
+                        ? reads.scan(scan)
                         : notAllowed;
             case Request.PutChunk chunk -> putChunk(chunk);
             case Request.GetChunk(RecordId id, int index) ->

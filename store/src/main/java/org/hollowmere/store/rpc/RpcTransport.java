@@ -49,6 +49,9 @@ public interface RpcTransport {
     interface Channel {
         CompletableFuture<byte[]> call(byte[] request);
 
+        /** Cancels a call, if nothing of it has been sent yet. */
+        default void withdraw(CompletableFuture<byte[]> call) {}
+
         /** A count that changes whenever the peer acknowledges more of the requests, also in the middle of one. */
         long bytesAcknowledged() throws IOException;
 

@@ -1,5 +1,6 @@
 package org.hollowmere.store.rpc;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.channels.Channel;
 import java.time.Duration;
@@ -134,10 +135,12 @@ public final class StreamNetwork implements RpcTransport {
                 : Optional.empty();
     }
 
+    private record Piece(byte[] bytes, boolean isFirst, CompletableFuture<byte[]> call) {}
+
     /** Its callers each keep only a few calls waiting. */
     private final class StreamChannel implements Channel {
         private final Address peer;
-        private final Deque<byte[]> unsent = new ArrayDeque<>();
+        private final Deque<Piece> unsent = new ArrayDeque<>();
         private final Deque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>();
         private Pieces responses = new Pieces();
         private @Nullable Stream stream;
@@ -151,11 +154,23 @@ public final class StreamNetwork implements RpcTransport {
             if (loop.stopped().isDone()) return CompletableFuture.failedFuture(new IOException("the router stopped"));
             var response = new CompletableFuture<byte[]>();
             loop.execute(() -> {
-                unsent.addAll(Pieces.of(request));
+                List<byte[]> pieces = Pieces.of(request);
+                for (int i = 0; i < pieces.size(); i++) unsent.add(new Piece(pieces.get(i), i == 0, response));
                 unanswered.add(response);
                 send();
             });
             return response;
+        }
+
+        @Override
+        public void withdraw(CompletableFuture<byte[]> call) {
+            loop.execute(() -> {
+                if (unsent.stream().noneMatch(piece -> piece.isFirst && piece.call == call)) return;
+                unsent.removeIf(piece -> piece.call == call);
+                unanswered.removeIf(each -> each == call);
+                call.cancel(false);
+                send();
+            });
         }
 
         @Override
@@ -174,8 +189,8 @@ public final class StreamNetwork implements RpcTransport {
                     stream = destination.connect(peer);
                     channels.put(stream, this);
                 }
-                while (!unsent.isEmpty() && stream.hasRoomFor(unsent.element().length)) {
-                    stream.send(new Message(unsent.remove()));
+                while (!unsent.isEmpty() && stream.hasRoomFor(unsent.element().bytes.length)) {
+                    stream.send(new Message(unsent.remove().bytes));
                 }
             } catch (Refused refused) {
                 fail(refused.reason());
@@ -185,7 +200,7 @@ public final class StreamNetwork implements RpcTransport {
         void onResponse(byte[] piece) {
             heardAt.put(peer, loop.now());
             try {
-                if (unanswered.size() <= unsent.stream().filter(Pieces::isLast).count())
+                if (unanswered.size() <= unsent.stream().filter(it -> Pieces.isLast(it.bytes)).count())
                     throw new Malformed("nothing was asked");
                 responses.add(piece).ifPresent(response -> unanswered.remove().complete(response));
             } catch (Malformed _) {

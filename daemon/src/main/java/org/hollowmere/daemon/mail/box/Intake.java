@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail.box;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ final class Intake {
     private final long networkTime;
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Parcel> parcels = new ArrayList<>();
-    private final List<Deadline> deadlines = new ArrayList<>();
+    private final Map<Position, Deadline> deadlines = new HashMap<>();
     private final Map<String, Parcel> byStream = new HashMap<>();
     private final Set<String> broken = new HashSet<>();
     /** Those with a parcel. What a stream has before that is confirmed by its key, whatever becomes of the write. */
@@ -36,25 +37,26 @@ final class Intake {
 
     /** Returns the result for each message, in order. */
     List<Verdict> store(List<Arrival> arrivals, Consumer<StorageFailure> onTrouble) {
-        List<Item> items = List.of();
+        var failures = new HashMap<String, StorageFailure>();
         try {
             for (Arrival arrival : arrivals) add(arrival);
-            items = parcels.stream()
-                    .flatMap(parcel -> parcel.toItems().stream())
-                    .toList();
-            if (!items.isEmpty()) write(items);
-            parcels.forEach(own::onConfirmed);
+            if (!parcels.isEmpty()) write(failures);
         } catch (StorageFailure e) {
-            own.onFailed(
-                    parcels,
-                    e.wroteNothing()
-                            ? List.of()
-                            : items.stream().map(Item::name).toList());
-            parcels.clear();
-            for (int index : dependOnTheWrite) verdicts.set(index, Verdict.of(e));
+            for (String stream : byStream.keySet()) failures.put(stream, verdicts.size() < arrivals.size() ? e.withNothingWritten() : e);
             while (verdicts.size() < arrivals.size()) verdicts.add(Verdict.of(e));
-            onTrouble.accept(e);
+            if (failures.isEmpty()) onTrouble.accept(e);
         }
+        for (Parcel parcel : parcels) {
+            StorageFailure failure = failures.get(parcel.label().toString());
+            if (failure == null) own.onConfirmed(parcel);
+            else own.onFailed(parcel, !failure.wroteNothing());
+        }
+        parcels.removeIf(parcel -> failures.containsKey(parcel.label().toString()));
+        for (int index : dependOnTheWrite) {
+            StorageFailure failure = failures.get(arrivals.get(index).stored().stream());
+            if (failure != null) verdicts.set(index, Verdict.of(failure));
+        }
+        failures.values().stream().findAny().ifPresent(onTrouble);
         return verdicts;
     }
 
@@ -76,8 +78,9 @@ final class Intake {
         if (verdict != Verdict.SAFE) {
             broken.add(message.stream());
         } else if (!isRepeated) {
-            parcelFor(message).letters().add(new Parcel.Letter(message.seq(), digest, message.data()));
-            deadlines.add(arrival.deadline());
+            Parcel parcel = parcelFor(message);
+            parcel.letters().add(new Parcel.Letter(message.seq(), digest, message.data()));
+            deadlines.merge(parcel.position(), arrival.deadline(), (a, b) -> a.millisLeft() <= b.millisLeft() ? a : b);
         }
         if (verdict == Verdict.SAFE && byStream.containsKey(message.stream())) dependOnTheWrite.add(verdicts.size());
         verdicts.add(verdict);
@@ -94,11 +97,15 @@ final class Intake {
         return parcel;
     }
 
-    private void write(List<Item> items) throws StorageFailure {
-        Deadline deadline = deadlines.stream()
-                .min(Comparator.comparingLong(Deadline::millisLeft))
-                .orElseThrow();
-        storage.append(items, deadline, networkTime);
-        if (deadline.hasPassed()) throw StorageFailure.late(); // A disk stalled, or this process was frozen.
+    /** Adds why streams have failed. A sender chooses its deadline, so one that is near must not fail the others. */
+    private void write(Map<String, StorageFailure> failures) throws StorageFailure {
+        List<Item> items = parcels.stream().flatMap(parcel -> parcel.toItems().stream()).toList();
+        Map<Position, StorageFailure> refused = storage.append(items, deadlines, networkTime);
+        for (Parcel parcel : parcels) {
+            StorageFailure failure = refused.get(parcel.position());
+            // A disk stalled, or this process was frozen.
+            if (failure == null && Objects.requireNonNull(deadlines.get(parcel.position())).hasPassed()) failure = StorageFailure.late();
+            if (failure != null) failures.putIfAbsent(parcel.label().toString(), failure);
+        }
     }
 }

@@ -201,6 +201,10 @@ public final class MailStore implements AutoCloseable {
         return !own.retracted().isEmpty();
     }
 
+    public boolean hasFewUnconfirmed() {
+        return own.retracted().size() < Storage.MAX_RECORDS;
+    }
+
     /** Erases what batches that failed may have left. Meanwhile no reader is shown it. */
     public void retractUnconfirmed() throws StorageFailure {
         for (List<Name> names = own.retracted(); !names.isEmpty(); names = own.retracted()) {

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail.box;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,8 +151,8 @@ public final class OneCopyStorage implements Storage {
 
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
     @Override
-    public synchronized void append(List<Item> items, Deadline deadline, long networkTime) throws StorageFailure {
-        explaining(file, () -> {
+    public synchronized Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure {
+ return explaining(file, () -> {
             retractUnconfirmed();
             List<Entry> entries = items.stream().map(LocalRecords::entry).toList();
             requireRoomFor(entries.stream().mapToLong(Entry::size).sum());
@@ -162,9 +163,9 @@ public final class OneCopyStorage implements Storage {
                             .toList(),
                     networkTime);
             commit(stamp, entries, List.of());
-            if (deadline.hasPassed()) throw StorageFailure.late();
-            commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
-            return file;
+            if (deadlines.values().stream().anyMatch(Deadline::hasPassed)) throw StorageFailure.late();
+ commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
+ return Map.of();
         });
     }
 

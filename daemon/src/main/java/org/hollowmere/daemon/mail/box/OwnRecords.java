@@ -25,7 +25,7 @@ final class OwnRecords {
     private final long writer = new SecureRandom().nextLong();
     private final NavigableSet<Long> unsettled = new TreeSet<>();
     private final NavigableMap<Long, Parcel> kept = new TreeMap<>();
-    /** Bounded by the batches in flight, since nothing new is written until these are erased. */
+    /** Bounded by the batches in flight, and as many as one change erases, since nothing new is written then. */
     private final SequencedSet<Name> retracted = new LinkedHashSet<>();
     /** When each epoch began, by the count of its first record. It grows by an entry an hour. */
     private final NavigableMap<Long, Long> epochs = new TreeMap<>();
@@ -75,10 +75,9 @@ final class OwnRecords {
         while (keptBytes > (keeping ? MAX_KEPT_BYTES : 0)) dropOldest();
     }
 
-    /** {@code written} are the records that may have been, all the same. */
-    synchronized void onFailed(List<Parcel> parcels, List<Name> written) {
-        retracted.addAll(written);
-        parcels.forEach(parcel -> unsettled.remove(parcel.position().count()));
+    synchronized void onFailed(Parcel parcel, boolean mayBeWritten) {
+        if (mayBeWritten) parcel.toItems().forEach(item -> retracted.add(item.name()));
+        unsettled.remove(parcel.position().count());
     }
 
     /** The newest first, so that an undo that is cut short leaves no gap. */

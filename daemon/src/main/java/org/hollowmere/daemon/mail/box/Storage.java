@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail.box;
 
+import java.util.Map;
 import java.util.List;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.node.Deadline;
@@ -65,8 +66,8 @@ public interface Storage extends AutoCloseable {
     /** Another router may have changed the records. Any thread may call it, and it does not wait. */
     default void forgetWhatIsKnown() {}
 
-    /** Writes new mail, if there is room, and not after the deadline. */
-    void append(List<Item> items, Deadline deadline, long networkTime) throws StorageFailure;
+    /** Writes new mail, if there is room, and no parcel after its deadline. Returns why some have failed, or throws why all have. */
+    Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure;
 
     /** Writes what is not new mail, for which there is room even in a full mailbox. */
     void write(List<Item> items) throws StorageFailure;

@@ -1,5 +1,10 @@
 package org.hollowmere.daemon.mail.hosts;
 
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Request;
+import org.jspecify.annotations.Nullable;
+import org.hollowmere.store.platform.Futures;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -29,12 +34,14 @@ final class HostCalls implements AutoCloseable {
     /** With the time that a router takes to start, a closed group is known within the 45 s of promise 4. */
     private static final int RETRIES_OF_PATIENCE = 25;
 
-    /** What a request may have besides its records. */
-    private static final int ENVELOPE_BYTES = 2 << 10;
+    /** With the lines that name its records, it is a short response. */
+    private static final int SHORT_PAGE_BYTES = RpcTransport.SHORT_BYTES * 3 / 4;
+
+    private record LastPage(long endedAt, int nextBytes) {}
 
     @FunctionalInterface
     private interface Call<T> {
-        T make(Patience patience) throws InterruptedIOException;
+        T make(Patience patience) throws IOException;
     }
 
     private final RpcTransport network;
@@ -44,11 +51,14 @@ final class HostCalls implements AutoCloseable {
 
     private final GroupClient longWrites;
     private final GroupClient longReads;
+    private final WriteCombiner shortWrites;
     private final Consumer<Token> onAnswered;
     private final Duration patience;
     private volatile Token token;
     private volatile long unbrokenSince;
     private volatile boolean isClosed;
+    private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
+    private volatile @Nullable LastPage lastPage;
     private boolean hasAnswered;
 
     HostCalls(RpcTransport network, Token token, Consumer<Token> onAnswered) {
@@ -56,6 +66,7 @@ final class HostCalls implements AutoCloseable {
         shortCalls = new GroupClient(network, format, token.view(), List.of());
         longWrites = new GroupClient(network, format, token.view(), List.of());
         longReads = new GroupClient(network, format, token.view(), List.of());
+        shortWrites = new WriteCombiner(shortCalls::write, Platform.current()::nanoTime);
         this.network = network;
         this.token = token;
         this.onAnswered = onAnswered;
@@ -78,14 +89,30 @@ final class HostCalls implements AutoCloseable {
         }
     }
 
+    /** A write that is on its way shows as much as a greeting behind it would. */
     void probe() throws StorageFailure {
-        confirm(call(shortCalls::greet, patience));
+        CompletableFuture<Void> confirmed = nextConfirmation;
+        Duration listening = shortWrites.isIdle() ? Duration.ZERO : patience.dividedBy(2);
+        if (call(_ -> Futures.completesWithin(confirmed, listening), listening)) return;
+        Quorum greeted = call(shortCalls::greet, patience.minus(listening));
+        if (!confirmed.isDone()) confirm(greeted);
     }
 
-    Slice scan(Tag box, Optional<RecordId> after, boolean isShort) throws StorageFailure {
-        GroupClient client = isShort ? shortCalls : longReads;
-        Slice slice = call(wait -> client.scan(box, after, NO_CREDENTIAL, wait), patience.multipliedBy(4));
-        confirm(slice.quorum());
+    /** A short page, which waits for no long one. */
+    Slice peek(Tag box, Optional<RecordId> after) throws StorageFailure {
+        return scan(shortCalls, new Request.Scan(NO_CREDENTIAL, box, after, SHORT_PAGE_BYTES, true));
+    }
+
+    /** Pages start short, and grow while they come quickly. After the first, which shows who answers, only one host sends bodies. */
+    Slice scan(Tag box, Optional<RecordId> after) throws StorageFailure {
+        Duration slow = network.timeouts().straggler();
+        LastPage last = lastPage;
+        boolean isFirst = last == null || Futures.hasPassed(slow, last.endedAt);
+        int bytes = last == null || isFirst ? SHORT_PAGE_BYTES : last.nextBytes;
+        long began = Platform.current().nanoTime();
+        Slice slice = scan(longReads, new Request.Scan(NO_CREDENTIAL, box, after, bytes, isFirst));
+        double growth = Math.min(slice.next().isPresent() ? 8 : 1, slow.toNanos() / 2.0 / Futures.since(began).toNanos());
+        lastPage = new LastPage(Platform.current().nanoTime(), Math.clamp((long) (bytes * growth), SHORT_PAGE_BYTES, Entry.MAX_BYTES));
         return slice;
     }
 
@@ -95,11 +122,11 @@ final class HostCalls implements AutoCloseable {
     }
 
     Receipts write(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
-        return call(wait -> writerOf(entries).write(entries, credential, wait), limit);
+        return call(_ -> isShort(entries) ? shortWrites.write(entries, credential, limit) : longWrites.write(entries, credential, shortWrites.patience(limit)), limit);
     }
 
     Receipts writeToAll(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
-        return call(_ -> writerOf(entries).write(entries, credential, Patience.all(limit)), limit);
+        return call(_ -> longWrites.write(entries, credential, Patience.all(limit)), limit);
     }
 
     /** Fails unless some host shows it. */
@@ -119,16 +146,25 @@ final class HostCalls implements AutoCloseable {
                     : failure(quorum.whyNot().reason());
         unbrokenSince = quorum.lastBreak().orElse(0);
         Token newer = token.knowing(view);
-        if (hasAnswered && token.covers(newer)) return;
-        token = newer;
-        hasAnswered = true;
-        if (!isClosed) onAnswered.accept(newer);
+        if (!hasAnswered || !token.covers(newer)) {
+            token = newer;
+            hasAnswered = true;
+            if (!isClosed) onAnswered.accept(newer);
+        }
+        nextConfirmation.complete(null);
+        nextConfirmation = new CompletableFuture<>();
     }
 
     @Override
     public void close() {
         isClosed = true;
         clients().forEach(GroupClient::close);
+    }
+
+    private Slice scan(GroupClient client, Request.Scan request) throws StorageFailure {
+        Slice slice = call(wait -> client.scan(request, wait), patience.multipliedBy(4));
+        confirm(slice.quorum());
+        return slice;
     }
 
     /** Whether the hosts that congestion has kept from answering would have been enough. */
@@ -146,21 +182,20 @@ final class HostCalls implements AutoCloseable {
         return List.of(shortCalls, longWrites, longReads);
     }
 
-    private GroupClient writerOf(List<Entry> entries) {
-        return isShort(entries) ? shortCalls : longWrites;
-    }
-
     private static boolean isShort(List<Entry> entries) {
-        return entries.stream().mapToInt(entry -> entry.bytes().length).sum() + ENVELOPE_BYTES
-                <= RpcTransport.SHORT_BYTES;
+        return WriteCombiner.bytesOf(entries) <= WriteCombiner.MAX_BYTES;
     }
 
     private static <T> T call(Call<T> call, Duration limit) throws StorageFailure {
         try {
-            return call.make(new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, limit));
-        } catch (InterruptedIOException _) {
+            return call.make(untilConfirmed(limit));
+        } catch (IOException _) {
             throw failure(Refusal.Reason.UNREACHABLE);
         }
+    }
+
+    private static Patience untilConfirmed(Duration limit) {
+        return new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, limit);
     }
 
     private static StorageFailure failure(Refusal.Reason reason) {

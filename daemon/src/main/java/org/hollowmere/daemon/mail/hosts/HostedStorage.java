@@ -1,5 +1,7 @@
 package org.hollowmere.daemon.mail.hosts;
 
+import org.hollowmere.core.wire.WireWriter;
+import java.util.HashMap;
 import static org.hollowmere.daemon.mail.hosts.MailFormat.KEPT;
 import static org.hollowmere.daemon.mail.hosts.MailFormat.VOID;
 
@@ -96,7 +98,7 @@ public final class HostedStorage implements Move.Hosts {
     @Override
     public long floor(Section section) throws StorageFailure {
         RecordId end = sealer.id(new Name(section, RESTORED.position()));
-        return hosts.scan(sealer.box(section), Optional.of(end), true)
+        return hosts.peek(sealer.box(section), Optional.of(end))
                 .floor()
                 .map(found -> found.entry().version())
                 .orElse(0L);
@@ -162,17 +164,35 @@ public final class HostedStorage implements Move.Hosts {
 
     /** It takes all its time, since the line may only be slow. A {@link #probe} tells whether the hosts are there. */
     @Override
-    public void append(List<Item> items, Deadline deadline, long networkTime) throws StorageFailure {
-        long left = Math.min(deadline.millisLeft(), 60_000);
-        long startedAt = Platform.current().nanoTime();
-        try {
-            putWhole(items.stream().map(sealer::seal).toList(), Bytes.of(networkTime + left), Duration.ofMillis(left));
-        } catch (StorageFailure e) {
-            throw e.kind() == Kind.UNAVAILABLE && Futures.hasPassed(Duration.ofMillis(left), startedAt)
-                    ? StorageFailure.late()
-                    : e;
+    public Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure {
+        var credential = new WireWriter();
+        long longest = 0;
+        for (var deadline : deadlines.entrySet()) {
+            long left = Math.min(deadline.getValue().millisLeft(), 60_000);
+            MailPolicy.writeDeadline(credential, deadline.getKey(), networkTime + left);
+            longest = Math.max(longest, left);
         }
-        remember(items);
+        Duration limit = Duration.ofMillis(longest);
+        List<Entry> entries = items.stream().map(sealer::seal).toList();
+        long startedAt = Platform.current().nanoTime();
+        Receipts receipts = hosts.write(entries, credential.toBytes(), limit);
+        if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isDeleted))
+            receipts = hosts.writeToAll(entries, credential.toBytes(), limit);
+
+        var failures = new HashMap<Position, StorageFailure>();
+        for (int from = 0, to = 1; to <= items.size(); to++) {
+            Name last = items.get(to - 1).name();
+            if (last.section() != Section.PARCELS) continue;
+            try {
+                confirmWhole(entries.subList(from, to), receipts.between(from, to));
+                remember(items.subList(from, to));
+            } catch (StorageFailure e) {
+                boolean isLate = e.kind() == Kind.UNAVAILABLE && Futures.hasPassed(limit, startedAt);
+                failures.put(last.position(), isLate ? StorageFailure.late() : e);
+            }
+            from = to;
+        }
+        return failures;
     }
 
     @Override
@@ -244,7 +264,8 @@ public final class HostedStorage implements Move.Hosts {
         RecordId restored = sealer.id(RESTORED);
         var items = new ArrayList<Item>();
         while (items.isEmpty() && from.isPresent()) {
-            Slice slice = hosts.scan(sealer.box(section), from, section == Section.NOTES);
+            // A reader's `open` waits for the notes, which are mostly few.
+Slice slice = section == Section.NOTES && after.equals(Position.START) ? hosts.peek(sealer.box(section), from) : hosts.scan(sealer.box(section), from);
             Set<RecordId> erased = repair(slice);
             for (Found found : slice.found()) {
                 boolean isVoid = section == Section.PARCELS && found.entry().version() == VOID;
@@ -318,11 +339,7 @@ public final class HostedStorage implements Move.Hosts {
     }
 
     /** A host that calls new mail deleted, as one does below a floor, has not stored it. */
-    private void putWhole(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
-        Receipts receipts = hosts.write(entries, credential, limit);
-        if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isDeleted)) {
-            receipts = hosts.writeToAll(entries, credential, limit);
-        }
+    private void confirmWhole(List<Entry> entries, Receipts receipts) throws StorageFailure {
         var held = receipts.holdings();
         try {
             hosts.confirm(receipts.took(entries)

@@ -1,5 +1,11 @@
 package org.hollowmere.daemon.mail.hosts;
 
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.mail.box.Position;
+import java.util.Map;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import org.hollowmere.store.record.RecordId;
 import java.io.IOException;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
@@ -20,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a mail host admits. New mail is refused well before anything else is, so a full mailbox or host can always be read
- * and emptied. A write of new mail has a credential: the network's time after which it must not be stored.
+ * and emptied. A write's credential names its new mail, each parcel with the network's time after which it must not be stored.
  */
 public final class MailPolicy implements Policy {
     /** That of its hosts' key files. */
@@ -31,8 +37,10 @@ public final class MailPolicy implements Policy {
 
     private static final long KEPT_FREE_BYTES = 4 << 20;
 
-    /** @param endsAt by {@link Platform#nanoTime} */
-    private record Write(byte[] credential, long endsAt) {}
+    private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** @param deadlines by {@link Platform#nanoTime}, for the low bits of each position's count */
+    private record Write(byte[] credential, Map<Integer, Long> deadlines) {}
 
     private final MailFormat format;
     private final long hostQuota;
@@ -43,6 +51,10 @@ public final class MailPolicy implements Policy {
     public MailPolicy(GroupId group, long hostQuota) {
         format = new MailFormat(group);
         this.hostQuota = hostQuota;
+    }
+
+    static void writeDeadline(WireWriter credential, Position parcel, long networkTime) {
+        credential.u32(parcel.count() & 0xffff_ffffL).i64(networkTime);
     }
 
     /** It takes no new mail until it has the time from there. */
@@ -58,9 +70,10 @@ public final class MailPolicy implements Policy {
     @Override
     public Admission admit(Entry entry, byte[] credential, Today today) {
         Grant grant = MailFormat.grantOf(entry);
-        if (credential.length != Long.BYTES) return holdings -> forUpkeep(entry, grant, holdings);
+        if (credential.length == 0 || entry.kind() != RecordType.SEALED.ordinal() || entry.version() > 0) return holdings -> forUpkeep(entry, grant, holdings);
         try {
-            long endsAt = endOf(credential);
+            Long endsAt = deadlinesOf(credential).get(ByteBuffer.wrap(entry.id().reveal()).getInt(RecordId.SIZE - Integer.BYTES));
+if (endsAt == null) return holdings -> forUpkeep(entry, grant, holdings);
             return new Timed(
                     () -> Platform.current().nanoTime() - endsAt > 0, holdings -> forNewMail(entry, grant, holdings));
         } catch (IOException _) {
@@ -98,16 +111,18 @@ public final class MailPolicy implements Policy {
     }
 
     @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})
-    private long endOf(byte[] credential) throws IOException {
+    private Map<Integer, Long> deadlinesOf(byte[] credential) throws IOException {
         Write write = lastWrite;
-        if (write != null && write.credential == credential) return write.endsAt;
+        if (write != null && write.credential == credential) return write.deadlines;
         RpcTransport clock = network;
         if (clock == null) throw new IOException("the host does not know the time");
         long asked = Platform.current().nanoTime();
-        long millisLeft = Math.clamp(Bytes.i64(credential, 0) - clock.now(), -1, 60_000);
-        write = new Write(credential, asked + millisLeft * 1_000_000);
-        lastWrite = write;
-        return write.endsAt;
+        long now = clock.now();
+        var deadlines = new HashMap<Integer, Long>();
+        for (var in = ByteBuffer.wrap(credential); in.remaining() >= DEADLINE_BYTES; )
+            deadlines.put(in.getInt(), asked + Math.clamp(in.getLong() - now, -1L, 60_000L) * 1_000_000);
+        lastWrite = new Write(credential, deadlines);
+        return deadlines;
     }
 
     private static long upkeepBytes(Grant grant) {
