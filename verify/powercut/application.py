@@ -1,15 +1,18 @@
 """One destination on a router's application socket."""
 
 import asyncio
+import contextlib
 import itertools
 import json
+
+OPEN_TRIES = 600
 
 
 class Application:
     @staticmethod
     async def open(router, on_event, **destination):
         """Waits for the router to start, and for the destination to be ready."""
-        while True:
+        for _ in range(OPEN_TRIES):
             try:
                 application = Application(*await asyncio.open_unix_connection(router / "api.sock"), on_event)
             except OSError:
@@ -17,11 +20,12 @@ class Application:
                 continue
             reply = await application.ask("open", **destination)
             if reply["ok"]:
-                application.address = reply["address"]
                 return application
-            if reply["error"] not in ("not_ready", "timeout", "mailbox_unavailable"):
+            if reply["error"] not in ("not_ready", "timeout", "mailbox_unavailable", "no_capacity", "storage", "hung_up"):
                 raise SystemExit(f"{router}: {reply['error']}: {reply['hint']}")
             application.close()
+            await asyncio.sleep(0.5)
+        raise SystemExit(f"{router}: it does not open")
 
     def __init__(self, incoming, outgoing, on_event):
         self.address = None
@@ -39,10 +43,15 @@ class Application:
         self._outgoing.close()
 
     async def _listen(self, incoming, on_event):
-        async for line in incoming:
-            item = json.loads(line)
-            if "event" in item:
-                on_event(item)
-            else:
-                self._replies.pop(item["id"]).set_result(item)
-        raise SystemExit("The router hung up. Only the mailboxes' routers may be faulted, and not while they are read.")
+        with contextlib.suppress(ConnectionError):
+            while (line := await incoming.readline()).endswith(b"\n"):
+                item = json.loads(line)
+                if "event" in item:
+                    on_event(item)
+                else:
+                    self.address = self.address or item.get("address")
+                    self._replies.pop(item["id"]).set_result(item)
+        for reply in self._replies.values():
+            reply.set_result({"ok": False, "error": "hung_up"})
+        if self.address:
+            on_event({"event": "hung_up"})

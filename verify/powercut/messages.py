@@ -23,9 +23,12 @@ def note(what, mailbox, key, attempt, **more):
 
 def judge(paths):
     lines = collections.defaultdict(lambda: collections.defaultdict(list))
+    back = []
     for path in paths:
         for line in map(json.loads, path.read_text().splitlines()):
             lines[line["what"]][line["mailbox"], line["key"]].append(line)
+            if line["what"] == "stored" and (line["mailbox"], line["key"]) in lines["acknowledged"]:
+                back.append(line)
     confirmed, unknown, stored = lines["confirmed"], lines["unknown"], lines["stored"]
 
     def first(records, message):
@@ -34,6 +37,7 @@ def judge(paths):
     wrong = {
         "lost": [message for message in confirmed if first(stored, message) > first(confirmed, message)],
         "stored_twice": [message for message, copies in stored.items() if len({copy["at"] for copy in copies}) > 1],
+        "back_after_ack": back,
         "damaged": [message for message, copies in stored.items() if not all(copy["intact"] for copy in copies)],
         "unsettled": [message for message in {*unknown, *stored} if message not in confirmed],
     }
@@ -43,6 +47,7 @@ def judge(paths):
         "unknown_at_first": len(unknown),
         "stored_without_a_receipt": sum(first(stored, message) < first(confirmed, message) for message in stored),
         "stored": len(stored),
+        "shown_again": sum(len(copies) > 1 for copies in stored.values()),
     }
     print(json.dumps(figures | {name: len(found) for name, found in wrong.items()}))
     return bool(confirmed) and not any(wrong.values())

@@ -1,6 +1,9 @@
-"""Makes the mailboxes, and empties them when the faults are over."""
+"""Makes the mailboxes, reads them during the faults, and empties them when those are over."""
 
 import asyncio
+import contextlib
+from pathlib import Path
+from typing import Any
 
 import messages
 from application import Application
@@ -19,20 +22,39 @@ async def open_all(routers, token_file):
         mailbox.close()
 
 
-async def read_all(routers, token_file):
-    await asyncio.gather(*(_read(router, _fields(token_file)) for router in routers))
+async def read_all(routers, token_file, seconds):
+    fields = _fields(token_file)
+    with contextlib.suppress(asyncio.TimeoutError):
+        read = _read if seconds is None else _keep_reading
+        await asyncio.wait_for(asyncio.gather(*(read(router, fields) for router in routers)), seconds)
 
 
-async def _read(router, fields):
-    events = asyncio.Queue()
-    mailbox = await Application.open(router, events.put_nowait, **fields)
+async def _keep_reading(router: Path, fields: dict[str, Any]) -> None:
     while True:
-        try:
-            event = await asyncio.wait_for(events.get(), EMPTY_AFTER_SECONDS)
-        except asyncio.TimeoutError:
-            return mailbox.close()
-        if event["event"] == "message":
-            key, attempt = messages.identify(event["data"])
-            intact = event["data"] == messages.body(key, attempt)
-            messages.note("stored", mailbox.address, key, attempt, intact=intact, at=f"{event['stream']} {event['seq']}")
-            mailbox.ask("ack", stream=event["stream"], seq=event["seq"])
+        await _read(router, fields, None)
+
+
+async def _read(router, fields, empty_after=EMPTY_AFTER_SECONDS):
+    events = asyncio.Queue()
+    with contextlib.closing(await Application.open(router, events.put_nowait, **fields)) as mailbox:
+        while True:
+            try:
+                event = await asyncio.wait_for(events.get(), empty_after)
+            except asyncio.TimeoutError:
+                return
+            if event["event"] == "hung_up":
+                return
+            if event["event"] == "message":
+                _acknowledge(mailbox, event)
+
+
+def _acknowledge(mailbox: Application, event: dict[str, Any]) -> None:
+    key, attempt = messages.identify(event["data"])
+    intact = event["data"] == messages.body(key, attempt)
+    messages.note("stored", mailbox.address, key, attempt, intact=intact, at=f"{event['stream']} {event['seq']}")
+
+    def on_reply(reply: asyncio.Future[dict[str, Any]]) -> None:
+        if reply.result()["ok"]:
+            messages.note("acknowledged", mailbox.address, key, attempt)
+
+    mailbox.ask("ack", stream=event["stream"], seq=event["seq"]).add_done_callback(on_reply)

@@ -65,5 +65,7 @@ class Sender:
         return event["event"] == "delivered"
 
     def _on_event(self, event):
+        if event["event"] == "hung_up":
+            raise SystemExit("A sender's router hung up. Only the mailboxes' routers and the hosts may be faulted.")
         if event["event"] in ("delivered", "failed"):
             self._outcomes[event["stream"], event["seq"]].set_result(event)
