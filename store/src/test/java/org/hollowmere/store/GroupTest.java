@@ -1,7 +1,5 @@
 package org.hollowmere.store;
 
-import org.hollowmere.core.crypto.Address;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,10 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
@@ -313,7 +313,8 @@ class GroupTest {
 
     @Test
     void aWriteThatSparesTheSlowestHostAsksItOnlyOnceAnotherFails() throws Exception {
-        var sparing = new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, Duration.ofMinutes(2), Duration.ofMinutes(2));
+        var sparing =
+                new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, Duration.ofMinutes(2), Duration.ofMinutes(2));
         write(THREE, SampleRecords.record(1));
         Address caller = client.network().address();
         group.network.tap = (from, to, _) -> {
@@ -322,7 +323,8 @@ class GroupTest {
         write(TWO, SampleRecords.record(2));
         var asked = new CopyOnWriteArrayList<Address>();
         group.network.tap = (from, to, request) -> {
-            if (from.equals(caller) && new String(request, StandardCharsets.ISO_8859_1).contains("record 3.")) asked.add(to);
+            if (from.equals(caller) && new String(request, StandardCharsets.ISO_8859_1).contains("record 3."))
+                asked.add(to);
         };
 
         assertThat(write(sparing, SampleRecords.record(3)).assurance()).isEqualTo(Assurance.CONFIRMED);
@@ -343,11 +345,13 @@ class GroupTest {
         var ids = new ArrayList<RecordId>();
         try (GroupClient reader = group.client(policy)) {
             group.network.tap = (from, to, _) -> {
-                if (!from.equals(reader.network().address()) || to.equals(group.address(2))) throw new IOException("cut");
+                if (!from.equals(reader.network().address()) || to.equals(group.address(2)))
+                    throw new IOException("cut");
             };
             Optional<RecordId> after = Optional.empty();
             do {
-                Slice slice = reader.scan(new Request.Scan(NO_CREDENTIAL, SampleRecords.BOX, after, 1 << 16, false), TWO);
+                Slice slice =
+                        reader.scan(new Request.Scan(NO_CREDENTIAL, SampleRecords.BOX, after, 1 << 16, false), TWO);
                 slice.found().forEach(found -> ids.add(found.entry().id()));
                 after = slice.next();
             } while (after.isPresent());

@@ -91,6 +91,24 @@ final class MailHostsCommand {
     }
 
     @Command(
+            name = "revoke",
+            description =
+                    "Have the hosts take no more mail for a name's tokens, for good. What they hold can still be read.")
+    void revoke(
+            @Parameters(paramLabel = "NAME", description = "As given to `token`.") String name,
+            @Mixin JoinOptions join,
+            @Mixin Output output)
+            throws Problem {
+        GroupFolder group = GroupFolder.open(folder);
+        group.requireToken(DataDirectory.checkName(name));
+        online(group, join, operator -> {
+            group.revoke(name, operator.group(), STATUS_LIMIT);
+            return name;
+        });
+        output.show(Json.object("ok", true), "The tokens for " + name + " are revoked.");
+    }
+
+    @Command(
             name = "status",
             description = "Show each host's health, and how much each token holds. It fails unless all three serve.")
     void status(@Mixin JoinOptions join, @Mixin Output output) throws Problem {
@@ -177,9 +195,21 @@ final class MailHostsCommand {
                     .mapToLong(host -> host.accounts().getOrDefault(tenant.account(), 0L))
                     .max()
                     .orElse(0);
-            tokens.add(Json.object("name", tenant.name(), "bytes", bytes, "quota", tenant.quotaBytes()));
-            text.add("Token %s: %d of %d MiB"
-                    .formatted(tenant.name(), Math.ceilDiv(bytes, 1 << 20), tenant.quotaBytes() >> 20));
+            tokens.add(Json.object(
+                    "name",
+                    tenant.name(),
+                    "bytes",
+                    bytes,
+                    "quota",
+                    tenant.quotaBytes(),
+                    "revoked",
+                    tenant.isRevoked()));
+            text.add("Token %s: %d of %d MiB%s"
+                    .formatted(
+                            tenant.name(),
+                            Math.ceilDiv(bytes, 1 << 20),
+                            tenant.quotaBytes() >> 20,
+                            tenant.isRevoked() ? ", revoked" : ""));
         }
         return tokens;
     }

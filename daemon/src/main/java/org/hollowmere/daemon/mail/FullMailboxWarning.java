@@ -18,7 +18,8 @@ final class FullMailboxWarning {
     private static final long SHOWN_FOR_MILLIS = Duration.ofDays(1).toMillis();
 
     /** The gravest first. */
-    private static final List<Verdict> REFUSALS = List.of(Verdict.DISK_FULL, Verdict.OVER_QUOTA, Verdict.TOO_MANY_KEYS);
+    private static final List<Verdict> REFUSALS =
+            List.of(Verdict.REVOKED, Verdict.DISK_FULL, Verdict.OVER_QUOTA, Verdict.TOO_MANY_KEYS);
 
     private final String mailbox;
     private final boolean hasHosts;
@@ -55,6 +56,8 @@ final class FullMailboxWarning {
     private String advice() {
         String raise = hasHosts ? "open it with a token that has a larger quota." : "raise --mail-quota-mib.";
         return switch (lastRefusal) {
+            case REVOKED ->
+                "Its token has been revoked. Its mail can still be read. Ask its hosts' operator for another.";
             case DISK_FULL ->
                 hasHosts
                         ? "Its hosts were full, or could not write. Tell their operator."

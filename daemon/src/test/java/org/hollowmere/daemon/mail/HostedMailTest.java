@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.mail;
 
-import org.hollowmere.core.wire.WireWriter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +31,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.mail.box.Import;
@@ -44,10 +44,12 @@ import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.daemon.mail.hosts.HostedStorage;
 import org.hollowmere.daemon.mail.hosts.MailFormat;
 import org.hollowmere.daemon.mail.hosts.MailPolicy;
+import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.store.FakeGroup;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.disk.Writer;
@@ -533,7 +535,9 @@ class HostedMailTest extends MailStories {
             shelf.open(false);
             Entry late = policy.verify(sent.getFirst());
             long deadline = clock.now() + 500;
-            var offer = new Writer.Offer(late, policy.admit(late, new WireWriter().u32(1).i64(deadline).toBytes(), clock.today()));
+            var offer = new Writer.Offer(
+                    late,
+                    policy.admit(late, new WireWriter().u32(1).i64(deadline).toBytes(), clock.today()));
             var stall = new Writer.Offer(policy.verify(sent.get(1)), _ -> {
                 while (clock.now() < deadline + 10) Futures.sleep(Duration.ofMillis(10));
                 return Optional.empty();
@@ -664,6 +668,26 @@ class HostedMailTest extends MailStories {
 
         assertThat(texts()).hasSize(40);
         assertThat(received).hasValueLessThan(40 * 20_000 * 7 / 4);
+    }
+
+    @Test
+    void aRevokedTokenTakesNoMailAndLosesNone() throws Exception {
+        store(Mail.withKey(stored("a", 0, "read"), "key"), stored("b", 0, "unread"));
+        try (var hosts = new GroupClient(network.join(), new MailFormat(firstHosts.group()), firstHosts, List.of())) {
+            assertThat(Revocation.publish(keys, "tenant", hosts, Duration.ofMinutes(1)))
+                    .as("by another key")
+                    .isFalse();
+            assertThat(Revocation.publish(group.root, "tenant", hosts, Duration.ofMinutes(1)))
+                    .isTrue();
+        }
+        awaitSameRecords();
+
+        assertThat(store(stored("c", 0, "refused"))).containsExactly(MailStore.Verdict.REVOKED);
+        readAndRemove("a", 0);
+        store.close();
+        store = new MailStore(open(keys, Token.issue(group.root, firstHosts, "another", QUOTA)));
+        assertThat(storeAt(5_000, stored("d", 0, "new"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("unread", "new");
     }
 
     private void move(MailStore old) throws Exception {

@@ -68,9 +68,13 @@ class MailHostsIT {
                         .containsExactly(0L, 2L);
             }
 
+            assertThat(operate(folder, "revoke", "eda").err()).contains("no token for eda");
+            assertThat(operate(folder, "revoke", "ada").out()).contains("are revoked");
+            assertThat(firstAnswerOf(source, address, "revoked")).isEqualTo("peer_full");
+
             NETWORK.kill(15);
             NETWORK.restart(6);
-            assertThat(firstAnswerOf(source, address)).isEqualTo("mailbox_unavailable");
+            assertThat(firstAnswerOf(source, address, "probe")).isEqualTo("mailbox_unavailable");
             try (Client owner = NETWORK.connect(6)) {
                 assertThat(owner.status().texts("warnings")).anyMatch(it -> it.contains("Fewer than two mail hosts"));
             }
@@ -110,9 +114,9 @@ class MailHostsIT {
     }
 
     /** The first outcome that the mailbox's new run has given. */
-    private static String firstAnswerOf(Client source, String address) throws IOException {
+    private static String firstAnswerOf(Client source, String address, String label) throws IOException {
         for (int probe = 0; ; probe++) {
-            Client.await(source.send("probe " + probe, address, new byte[1]));
+            Client.await(source.send(label + probe, address, new byte[1]));
             Event event = source.next();
             while (event instanceof Event.Closed) event = source.next();
             String answer = event instanceof Event.Failed failed ? failed.reason() : "delivered";

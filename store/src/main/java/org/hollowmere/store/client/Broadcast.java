@@ -1,6 +1,5 @@
 package org.hollowmere.store.client;
 
-import org.hollowmere.store.group.Seating;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -98,7 +98,9 @@ final class Broadcast<T> {
             Duration left = patience.limit().minus(Futures.since(startedAt));
             if (enoughAt.isPresent())
                 left = Collections.min(List.of(left, grace(open, heard).minus(Futures.since(enoughAt.getAsLong()))));
-            List<Address> asked = open.stream().filter(host -> !isSpared(host, hosts, patience.hedgeAfter())).toList();
+            List<Address> asked = open.stream()
+                    .filter(host -> !isSpared(host, hosts, patience.hedgeAfter()))
+                    .toList();
             if (!left.isPositive() && asked.stream().allMatch(host -> attempt(host).tries > 0)) {
                 asked.stream().filter(host -> attempt(host).standing == null).forEach(group::suspect);
                 return result;
@@ -113,10 +115,18 @@ final class Broadcast<T> {
     }
 
     private boolean isSpared(Address host, List<Address> hosts, Duration hedgeAfter) {
-        if (hedgeAfter.isZero() || hosts.size() < Seating.SEATS || !group.isSlowest(host) || attempt(host).tries > 0) return false;
-        List<Attempt<T>> ended = hosts.stream().map(this::attempt).filter(it -> it.tries > (it.call == null ? 0 : 1)).toList();
+        if (hedgeAfter.isZero() || hosts.size() < Seating.SEATS || !group.isSlowest(host) || attempt(host).tries > 0)
+            return false;
+        List<Attempt<T>> ended = hosts.stream()
+                .map(this::attempt)
+                .filter(it -> it.tries > (it.call == null ? 0 : 1))
+                .toList();
         return ended.size() < 2
-                && ended.stream().allMatch(it -> it.tries == 1 && it.value != null && !it.hasRefusedARecord && !Futures.hasPassed(hedgeAfter, it.endedAt));
+                && ended.stream()
+                        .allMatch(it -> it.tries == 1
+                                && it.value != null
+                                && !it.hasRefusedARecord
+                                && !Futures.hasPassed(hedgeAfter, it.endedAt));
     }
 
     private Duration grace(List<Address> open, Assurance heard) {

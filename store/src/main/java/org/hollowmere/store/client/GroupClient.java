@@ -1,6 +1,5 @@
 package org.hollowmere.store.client;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -32,6 +31,7 @@ import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's hosts, as one caller knows them. It writes to and reads from all of them, and follows their seatings.
@@ -119,7 +119,8 @@ public final class GroupClient implements AutoCloseable {
     }
 
     /** The next records of a box in the order of their ids, from every host, in one round trip. */
-    public Slice scan(Tag box, Optional<RecordId> after, byte[] credential, Patience patience) throws InterruptedIOException {
+    public Slice scan(Tag box, Optional<RecordId> after, byte[] credential, Patience patience)
+            throws InterruptedIOException {
         return scan(new Request.Scan(credential, box, after, Entry.MAX_BYTES, true), patience);
     }
 
@@ -128,17 +129,22 @@ public final class GroupClient implements AutoCloseable {
      * slice then ends before the first that this host has not given. If that leaves nothing, all are asked for bodies.
      */
     public Slice scan(Request.Scan request, Patience patience) throws InterruptedIOException {
-        Address donor = hosts().stream().filter(host -> !isSlowest(host)).findFirst().orElse(null);
+        Address donor =
+                hosts().stream().filter(host -> !isSlowest(host)).findFirst().orElse(null);
         // All cannot have answered without the donor, so it gets a fixed share of the time.
-        var forDonor = new Patience(patience.wanted(), Assurance.ALL, patience.limit().dividedBy(4));
+        var forDonor =
+                new Patience(patience.wanted(), Assurance.ALL, patience.limit().dividedBy(4));
         Broadcast.Result<Slice.Part> result = new Broadcast<>(
                         this,
                         host -> host.equals(donor) ? request.withBodies() : request,
                         answer -> Slice.Part.of(answer.as(Response.Listing.class), format, request))
                 .run(
                         request.bodies() ? patience : forDonor,
-                        it -> request.bodies() || it.values().containsKey(donor) ? it.quorum() : new Quorum(Map.of(), Map.of()));
-        Optional<Slice> slice = Slice.merge(result.values().values(), result.quorum().withoutEmptyDisks());
+                        it -> request.bodies() || it.values().containsKey(donor)
+                                ? it.quorum()
+                                : new Quorum(Map.of(), Map.of()));
+        Optional<Slice> slice =
+                Slice.merge(result.values().values(), result.quorum().withoutEmptyDisks());
         boolean isWhole = request.bodies() || result.quorum().assurance().isAtLeast(patience.wanted());
         return slice.isPresent() && isWhole ? slice.get() : scan(request.withBodies(), patience);
     }

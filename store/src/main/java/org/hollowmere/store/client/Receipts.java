@@ -1,8 +1,8 @@
 package org.hollowmere.store.client;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

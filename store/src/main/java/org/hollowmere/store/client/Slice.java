@@ -1,22 +1,20 @@
 package org.hollowmere.store.client;
 
-import org.hollowmere.store.protocol.Request;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Format;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
-import org.hollowmere.store.record.Tag;
 
 /**
  * The next records of a box, in the order of their ids, as unsigned bytes.
@@ -72,10 +70,14 @@ public record Slice(List<Found> found, Optional<Found> floor, Optional<RecordId>
         }
         Optional<Found> floor = bodies.values().stream()
                 .filter(it -> it.floor().isPresent())
-                .max(Comparator.comparing((Entry it) -> it.floor().orElseThrow(), RecordId.ORDER).thenComparingLong(Entry::version))
+                .max(Comparator.comparing((Entry it) -> it.floor().orElseThrow(), RecordId.ORDER)
+                        .thenComparingLong(Entry::version))
                 .map(it -> new Found(it, holders.getOrDefault(lineOf(it), 1)));
         Optional<RecordId> erased = floor.flatMap(it -> it.entry().floor());
-        Optional<RecordId> end = parts.stream().filter(Part::more).map(part -> part.lines.getLast().id).min(RecordId.ORDER);
+        Optional<RecordId> end = parts.stream()
+                .filter(Part::more)
+                .map(part -> part.lines.getLast().id)
+                .min(RecordId.ORDER);
         var found = new ArrayList<Found>();
         for (Line line : highest.values()) {
             if (!isAbove(line.id, erased)) continue;
@@ -85,7 +87,8 @@ public record Slice(List<Found> found, Optional<Found> floor, Optional<RecordId>
             if (entry == null) end = Optional.of(found.getLast().entry().id());
             else found.add(new Found(entry, holders.getOrDefault(line, 1)));
         }
-        return Optional.of(new Slice(found, floor, end.map(id -> isAbove(id, erased) ? id : erased.orElseThrow()), quorum));
+        return Optional.of(
+                new Slice(found, floor, end.map(id -> isAbove(id, erased) ? id : erased.orElseThrow()), quorum));
     }
 
     private static Line lineOf(Entry entry) {

@@ -1,6 +1,5 @@
 package org.hollowmere.store.disk;
 
-import org.hollowmere.store.protocol.Request;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.protocol.Place;
 import org.hollowmere.store.protocol.Range;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
@@ -68,7 +68,7 @@ public record Reads(Shelf shelf) {
 
     /** The box's floor, if it has one, and then the records above both that and {@code after}. */
     public Response.Listing scan(Request.Scan scan) throws IOException {
-Tag box = scan.box();
+        Tag box = scan.box();
         return shelf.use(table -> {
             var ids = new ArrayList<RecordId>();
             byte[] from = scan.after().map(RecordId::reveal).orElse(new byte[0]);
@@ -80,7 +80,9 @@ Tag box = scan.box();
             int floors = ids.size();
             ids.addAll(table.idsIn(box, from, Range.Key.LAST.id(), Entry.MAX_BATCH));
             List<Listed> lines = inline(table, ids, floors, scan.bytes());
-            if (!scan.bodies()) lines.subList(floors, lines.size()).replaceAll(it -> new Listed(it.position(), it.id(), it.version(), new byte[0]));
+            if (!scan.bodies())
+                lines.subList(floors, lines.size())
+                        .replaceAll(it -> new Listed(it.position(), it.id(), it.version(), new byte[0]));
             return new Response.Listing(lines, table.end(), lines.size() < ids.size() || ids.size() >= Entry.MAX_BATCH);
         });
     }
@@ -159,7 +161,7 @@ Tag box = scan.box();
     }
 
     private static boolean fits(long bytes, byte[] record, int wanted) {
- return bytes == 0 || bytes + record.length <= Math.min(wanted, RESPONSE_BYTES);
+        return bytes == 0 || bytes + record.length <= Math.min(wanted, RESPONSE_BYTES);
     }
 
     private static byte[] hash(List<RecordTable.Keyed> rows) {

@@ -3,7 +3,6 @@ package org.hollowmere.store.host;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.disk.Bulk;
@@ -24,7 +23,6 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
-import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
 import org.slf4j.Logger;
@@ -107,7 +105,8 @@ final class Answers {
                 boolean isWhole = allowed.equals(selection) && hidden.kinds().isEmpty();
                 yield reads.list(allowed, hidden, after, Entry.MAX_BATCH, isWhole ? 0 : 2);
             }
-            case Request.Scan scan -> policy.mayList(caller, Selection.of(List.of(), List.of(scan.box())), scan.credential(), serving)
+            case Request.Scan scan ->
+                policy.mayList(caller, Selection.of(List.of(), List.of(scan.box())), scan.credential(), serving)
                                 .isPresent()
                         ? reads.scan(scan)
                         : notAllowed;

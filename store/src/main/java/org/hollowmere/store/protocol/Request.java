@@ -89,7 +89,13 @@ public sealed interface Request {
             case 9 -> new ListRange(Range.Key.read(in), Range.Key.read(in));
             case 10 -> new Open(credential(in), in.flag());
             case 11 -> new GetStatus(credential(in));
-            case 12 -> new Scan(credential(in), Tag.read(in), Encoding.optional(in, RecordId::read), Encoding.number(in), in.flag());
+            case 12 ->
+                new Scan(
+                        credential(in),
+                        Tag.read(in),
+                        Encoding.optional(in, RecordId::read),
+                        Encoding.number(in),
+                        in.flag());
             case 13 -> new FindGone(Encoding.list(in, Range.SIZE, Range.Key::read));
             default -> throw new Malformed("unknown request");
         };
@@ -115,7 +121,8 @@ public sealed interface Request {
             case Scan(byte[] credential, Tag box, Optional<RecordId> after, int bytes, boolean bodies) -> {
                 Encoding.writeOptional(
                         out.u8(12).blob(credential).bytes(box.reveal()), after, (id, _) -> out.bytes(id.reveal()));
-out.u32(bytes).flag(bodies);}
+                out.u32(bytes).flag(bodies);
+            }
             case Get(List<RecordId> ids) -> Encoding.writeIds(out.u8(5), ids);
             case PutChunk(byte[] credential, RecordId id, int index, byte[] chunk) ->
                 out.u8(6).blob(credential).bytes(id.reveal()).u32(index).bytes(chunk);

@@ -1,12 +1,12 @@
 package org.hollowmere.store.rpc;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.channels.Channel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -200,7 +200,8 @@ public final class StreamNetwork implements RpcTransport {
         void onResponse(byte[] piece) {
             heardAt.put(peer, loop.now());
             try {
-                if (unanswered.size() <= unsent.stream().filter(it -> Pieces.isLast(it.bytes)).count())
+                if (unanswered.size()
+                        <= unsent.stream().filter(it -> Pieces.isLast(it.bytes)).count())
                     throw new Malformed("nothing was asked");
                 responses.add(piece).ifPresent(response -> unanswered.remove().complete(response));
             } catch (Malformed _) {

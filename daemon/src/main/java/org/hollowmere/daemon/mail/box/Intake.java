@@ -1,12 +1,11 @@
 package org.hollowmere.daemon.mail.box;
 
-import java.util.Objects;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
@@ -42,7 +41,8 @@ final class Intake {
             for (Arrival arrival : arrivals) add(arrival);
             if (!parcels.isEmpty()) write(failures);
         } catch (StorageFailure e) {
-            for (String stream : byStream.keySet()) failures.put(stream, verdicts.size() < arrivals.size() ? e.withNothingWritten() : e);
+            for (String stream : byStream.keySet())
+                failures.put(stream, verdicts.size() < arrivals.size() ? e.withNothingWritten() : e);
             while (verdicts.size() < arrivals.size()) verdicts.add(Verdict.of(e));
             if (failures.isEmpty()) onTrouble.accept(e);
         }
@@ -99,12 +99,15 @@ final class Intake {
 
     /** Adds why streams have failed. A sender chooses its deadline, so one that is near must not fail the others. */
     private void write(Map<String, StorageFailure> failures) throws StorageFailure {
-        List<Item> items = parcels.stream().flatMap(parcel -> parcel.toItems().stream()).toList();
+        List<Item> items =
+                parcels.stream().flatMap(parcel -> parcel.toItems().stream()).toList();
         Map<Position, StorageFailure> refused = storage.append(items, deadlines, networkTime);
         for (Parcel parcel : parcels) {
             StorageFailure failure = refused.get(parcel.position());
             // A disk stalled, or this process was frozen.
-            if (failure == null && Objects.requireNonNull(deadlines.get(parcel.position())).hasPassed()) failure = StorageFailure.late();
+            if (failure == null
+                    && Objects.requireNonNull(deadlines.get(parcel.position())).hasPassed())
+                failure = StorageFailure.late();
             if (failure != null) failures.putIfAbsent(parcel.label().toString(), failure);
         }
     }

@@ -52,6 +52,7 @@ public final class MailStore implements AutoCloseable {
         /** Durable: stored now, or earlier under the same key. */
         SAFE,
         OVER_QUOTA,
+        REVOKED,
         TOO_MANY_KEYS,
         DISK_FULL,
         UNAVAILABLE,
@@ -67,6 +68,7 @@ public final class MailStore implements AutoCloseable {
                 case UNAVAILABLE -> UNAVAILABLE;
                 case CONGESTED -> CONGESTED;
                 case LATE -> LATE;
+                case REVOKED -> REVOKED;
             };
         }
     }

@@ -1,11 +1,11 @@
 package org.hollowmere.daemon.mail.box;
 
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Malformed;
@@ -151,8 +151,9 @@ public final class OneCopyStorage implements Storage {
 
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
     @Override
-    public synchronized Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure {
- return explaining(file, () -> {
+    public synchronized Map<Position, StorageFailure> append(
+            List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure {
+        return explaining(file, () -> {
             retractUnconfirmed();
             List<Entry> entries = items.stream().map(LocalRecords::entry).toList();
             requireRoomFor(entries.stream().mapToLong(Entry::size).sum());
@@ -164,8 +165,8 @@ public final class OneCopyStorage implements Storage {
                     networkTime);
             commit(stamp, entries, List.of());
             if (deadlines.values().stream().anyMatch(Deadline::hasPassed)) throw StorageFailure.late();
- commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
- return Map.of();
+            commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
+            return Map.of();
         });
     }
 

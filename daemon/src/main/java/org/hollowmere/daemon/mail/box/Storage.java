@@ -1,7 +1,7 @@
 package org.hollowmere.daemon.mail.box;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.node.Deadline;
 
@@ -67,7 +67,8 @@ public interface Storage extends AutoCloseable {
     default void forgetWhatIsKnown() {}
 
     /** Writes new mail, if there is room, and no parcel after its deadline. Returns why some have failed, or throws why all have. */
-    Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure;
+    Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime)
+            throws StorageFailure;
 
     /** Writes what is not new mail, for which there is room even in a full mailbox. */
     void write(List<Item> items) throws StorageFailure;

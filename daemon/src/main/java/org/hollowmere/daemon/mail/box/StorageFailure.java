@@ -9,6 +9,7 @@ public final class StorageFailure extends Exception {
 
     public enum Kind {
         OVER_QUOTA,
+        REVOKED,
         /** Or it cannot be written or read for some other reason, which may pass. */
         DISK_FULL,
         LATE,

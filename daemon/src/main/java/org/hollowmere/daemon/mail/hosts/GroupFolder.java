@@ -1,9 +1,11 @@
 package org.hollowmere.daemon.mail.hosts;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,9 +34,10 @@ import org.hollowmere.store.rpc.RpcTransport;
  * files, and the tokens that it has issued. Only the first cannot be made again.
  */
 public final class GroupFolder {
-    public record Tenant(String name, long quotaBytes, Tag account) {}
+    public record Tenant(String name, long quotaBytes, Tag account, boolean isRevoked) {}
 
     private static final String TOKEN_SUFFIX = ".token";
+    private static final String REVOKED_SUFFIX = ".revoked";
     private static final String CHECK_DISK = "Check that the folder belongs to you, and that its disk has free space.";
 
     private final Path folder;
@@ -110,12 +113,35 @@ public final class GroupFolder {
 
     /** Returns the file with the token. A later one for the same name opens the same mailboxes, with its own quota. */
     public Path issue(String name, long quotaBytes) throws Problem {
-        Path file = folder.resolve("tokens").resolve(name + TOKEN_SUFFIX);
+        if (Files.exists(tokenFile(name, REVOKED_SUFFIX)))
+            throw new Problem(
+                    "The tokens for " + name + " have been revoked for good.",
+                    "Choose another name. Its token opens the same mailboxes.");
+        Path file = tokenFile(name, TOKEN_SUFFIX);
         try {
             write(file, Token.issue(root, view, name, quotaBytes).revealText());
             return file;
         } catch (IOException e) {
             throw Problem.cannot("write " + file, e, CHECK_DISK);
+        }
+    }
+
+    /** A mistyped name must not pass for a token that has been revoked. */
+    public void requireToken(String name) throws Problem {
+        if (Files.notExists(tokenFile(name, TOKEN_SUFFIX)))
+            throw new Problem(
+                    "There is no token for " + name + " in " + folder + ".",
+                    "Check the name. If its file is lost, issue it again first.");
+    }
+
+    public void revoke(String name, GroupClient hosts, Duration limit) throws Problem, InterruptedIOException {
+        if (!Revocation.publish(root, name, hosts, limit))
+            throw new Problem(
+                    "Fewer than two hosts have confirmed it.", "Run this command again once the group is open.");
+        try {
+            PrivateFiles.replace(tokenFile(name, REVOKED_SUFFIX), new byte[0]);
+        } catch (IOException e) {
+            throw Problem.cannot("note in " + folder + " that the token is revoked", e, CHECK_DISK);
         }
     }
 
@@ -127,13 +153,15 @@ public final class GroupFolder {
             for (Path file : files.filter(it -> it.toString().endsWith(TOKEN_SUFFIX))
                     .sorted()
                     .toList()) {
-                String name = String.valueOf(file.getFileName());
+                String whole = String.valueOf(file.getFileName());
+                String name = whole.substring(0, whole.length() - TOKEN_SUFFIX.length());
                 Grant grant = Token.parse(Files.readString(file, StandardCharsets.ISO_8859_1))
                         .grant();
                 tenants.add(new Tenant(
-                        name.substring(0, name.length() - TOKEN_SUFFIX.length()),
+                        name,
                         grant.quotaBytes(),
-                        MailFormat.account(grant.tenant(), true)));
+                        MailFormat.account(grant.tenant(), true),
+                        Files.exists(tokenFile(name, REVOKED_SUFFIX))));
             }
             return tenants;
         } catch (IOException e) {
@@ -217,6 +245,10 @@ public final class GroupFolder {
 
     private Path keyFile(Seating seating) {
         return folder.resolve("host-" + seating.number() + ".key");
+    }
+
+    private Path tokenFile(String name, String suffix) {
+        return folder.resolve("tokens").resolve(name + suffix);
     }
 
     private Path foundedMark() {

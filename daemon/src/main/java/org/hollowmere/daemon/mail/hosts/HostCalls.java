@@ -1,15 +1,10 @@
 package org.hollowmere.daemon.mail.hosts;
 
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.store.protocol.Request;
-import org.jspecify.annotations.Nullable;
-import org.hollowmere.store.platform.Futures;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
@@ -20,12 +15,16 @@ import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
 
 /** A mailbox's calls to its hosts, and what it may conclude from their answers or their silence. Any thread may use it. */
 final class HostCalls implements AutoCloseable {
@@ -111,8 +110,11 @@ final class HostCalls implements AutoCloseable {
         int bytes = last == null || isFirst ? SHORT_PAGE_BYTES : last.nextBytes;
         long began = Platform.current().nanoTime();
         Slice slice = scan(longReads, new Request.Scan(NO_CREDENTIAL, box, after, bytes, isFirst));
-        double growth = Math.min(slice.next().isPresent() ? 8 : 1, slow.toNanos() / 2.0 / Futures.since(began).toNanos());
-        lastPage = new LastPage(Platform.current().nanoTime(), Math.clamp((long) (bytes * growth), SHORT_PAGE_BYTES, Entry.MAX_BYTES));
+        double growth = Math.min(
+                slice.next().isPresent() ? 8 : 1,
+                slow.toNanos() / 2.0 / Futures.since(began).toNanos());
+        lastPage = new LastPage(
+                Platform.current().nanoTime(), Math.clamp((long) (bytes * growth), SHORT_PAGE_BYTES, Entry.MAX_BYTES));
         return slice;
     }
 
@@ -122,7 +124,11 @@ final class HostCalls implements AutoCloseable {
     }
 
     Receipts write(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
-        return call(_ -> isShort(entries) ? shortWrites.write(entries, credential, limit) : longWrites.write(entries, credential, shortWrites.patience(limit)), limit);
+        return call(
+                _ -> isShort(entries)
+                        ? shortWrites.write(entries, credential, limit)
+                        : longWrites.write(entries, credential, shortWrites.patience(limit)),
+                limit);
     }
 
     Receipts writeToAll(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
@@ -222,7 +228,12 @@ final class HostCalls implements AutoCloseable {
                         Kind.UNAVAILABLE,
                         "Fewer than two mail hosts answer.",
                         tell + " If they have all been replaced, ask for a new token.");
-            case NOT_ALLOWED, PRICE, INVALID, NOT_HELD, FORGED ->
+            case NOT_ALLOWED ->
+                new StorageFailure(
+                        Kind.REVOKED,
+                        "The token has been revoked.",
+                        "Its mail can still be read. Ask the hosts' operator for another.");
+            case PRICE, INVALID, NOT_HELD, FORGED ->
                 new StorageFailure(
                         Kind.UNAVAILABLE, "The mail hosts refuse this mailbox's records, or give wrong answers.", tell);
         };

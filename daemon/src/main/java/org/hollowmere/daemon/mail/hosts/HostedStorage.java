@@ -1,13 +1,12 @@
 package org.hollowmere.daemon.mail.hosts;
 
-import org.hollowmere.core.wire.WireWriter;
-import java.util.HashMap;
 import static org.hollowmere.daemon.mail.hosts.MailFormat.KEPT;
 import static org.hollowmere.daemon.mail.hosts.MailFormat.VOID;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Receipt;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.mail.box.Continuity;
 import org.hollowmere.daemon.mail.box.Move;
 import org.hollowmere.daemon.mail.box.Position;
@@ -164,7 +163,8 @@ public final class HostedStorage implements Move.Hosts {
 
     /** It takes all its time, since the line may only be slow. A {@link #probe} tells whether the hosts are there. */
     @Override
-    public Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure {
+    public Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime)
+            throws StorageFailure {
         var credential = new WireWriter();
         long longest = 0;
         for (var deadline : deadlines.entrySet()) {
@@ -265,7 +265,9 @@ public final class HostedStorage implements Move.Hosts {
         var items = new ArrayList<Item>();
         while (items.isEmpty() && from.isPresent()) {
             // A reader's `open` waits for the notes, which are mostly few.
-Slice slice = section == Section.NOTES && after.equals(Position.START) ? hosts.peek(sealer.box(section), from) : hosts.scan(sealer.box(section), from);
+            Slice slice = section == Section.NOTES && after.equals(Position.START)
+                    ? hosts.peek(sealer.box(section), from)
+                    : hosts.scan(sealer.box(section), from);
             Set<RecordId> erased = repair(slice);
             for (Found found : slice.found()) {
                 boolean isVoid = section == Section.PARCELS && found.entry().version() == VOID;
@@ -346,7 +348,7 @@ Slice slice = section == Section.NOTES && after.equals(Position.START) ? hosts.p
                     .without(host -> held.getOrDefault(host, List.of()).stream()
                             .filter(Holding::isDeleted)
                             .findAny()
-                            .map(_ -> Refusal.of(Refusal.Reason.NOT_ALLOWED))));
+                            .map(_ -> Refusal.of(Refusal.Reason.NOT_HELD))));
         } catch (StorageFailure e) {
             // A flood at a full mailbox must not leave a tombstone for each message.
             boolean isRefused = held.size() > 1

@@ -159,6 +159,7 @@ public final class MailFormat implements Format {
     @Override
     public Entry verify(byte[] bytes) throws Malformed {
         if (bytes.length > Entry.MAX_BYTES) throw new Malformed("a record is too long");
+        if (bytes.length == Revocation.SIZE) return Revocation.verify(bytes, group);
         var in = new WireReader(bytes);
         byte[] signature = in.bytes(Crypto.SIGNATURE);
         Encoding.version(in, VERSION, VERSION);

@@ -1,16 +1,14 @@
 package org.hollowmere.daemon.mail.hosts;
 
-import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.daemon.mail.box.Position;
-import java.util.Map;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import org.hollowmere.store.record.RecordId;
-import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.disk.Policy;
@@ -18,6 +16,7 @@ import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Refusal.Reason;
 import org.hollowmere.store.record.Selection;
@@ -69,11 +68,14 @@ public final class MailPolicy implements Policy {
 
     @Override
     public Admission admit(Entry entry, byte[] credential, Today today) {
+        if (entry.bytes().length == Revocation.SIZE) return Admission.GRANTED;
         Grant grant = MailFormat.grantOf(entry);
-        if (credential.length == 0 || entry.kind() != RecordType.SEALED.ordinal() || entry.version() > 0) return holdings -> forUpkeep(entry, grant, holdings);
+        if (credential.length == 0 || entry.kind() != RecordType.SEALED.ordinal() || entry.version() > 0)
+            return holdings -> forUpkeep(entry, grant, holdings);
         try {
-            Long endsAt = deadlinesOf(credential).get(ByteBuffer.wrap(entry.id().reveal()).getInt(RecordId.SIZE - Integer.BYTES));
-if (endsAt == null) return holdings -> forUpkeep(entry, grant, holdings);
+            Long endsAt = deadlinesOf(credential)
+                    .get(ByteBuffer.wrap(entry.id().reveal()).getInt(RecordId.SIZE - Integer.BYTES));
+            if (endsAt == null) return holdings -> forUpkeep(entry, grant, holdings);
             return new Timed(
                     () -> Platform.current().nanoTime() - endsAt > 0, holdings -> forNewMail(entry, grant, holdings));
         } catch (IOException _) {
@@ -89,6 +91,7 @@ if (endsAt == null) return holdings -> forUpkeep(entry, grant, holdings);
     }
 
     private Optional<Refusal> forNewMail(Entry entry, Grant grant, Holdings holdings) throws IOException {
+        if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
         if (holdings.bytesOf(MailFormat.account(grant.tenant(), true)) + entry.size() > grant.quotaBytes()
                 || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepBytes(grant) / 2) {
             return refuse(Reason.QUOTA);
@@ -101,6 +104,8 @@ if (endsAt == null) return holdings -> forUpkeep(entry, grant, holdings);
     /** A reader also writes back mail that only one host has. */
     private static Optional<Refusal> forUpkeep(Entry entry, Grant grant, Holdings holdings) throws IOException {
         boolean isMail = entry.account().equals(MailFormat.account(grant.tenant(), true));
+        if (isMail && isRevoked(grant, holdings) && holdings.holding(entry.id()).isAbsent())
+            return refuse(Reason.NOT_ALLOWED);
         long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepBytes(grant);
         // These take the place of a record, and so make room.
         boolean replaces = entry.kind() != RecordType.SEALED.ordinal()
@@ -123,6 +128,10 @@ if (endsAt == null) return holdings -> forUpkeep(entry, grant, holdings);
             deadlines.put(in.getInt(), asked + Math.clamp(in.getLong() - now, -1L, 60_000L) * 1_000_000);
         lastWrite = new Write(credential, deadlines);
         return deadlines;
+    }
+
+    private static boolean isRevoked(Grant grant, Holdings holdings) throws IOException {
+        return !holdings.holding(Revocation.idFor(grant.tenant())).isAbsent();
     }
 
     private static long upkeepBytes(Grant grant) {

@@ -1,22 +1,21 @@
 package org.hollowmere.daemon.mail.hosts;
 
-import java.util.function.LongSupplier;
-import org.hollowmere.store.client.Patience;
-import org.hollowmere.store.record.Entry;
-import org.hollowmere.store.client.Receipts;
-import org.jspecify.annotations.Nullable;
-import org.hollowmere.store.platform.Platform;
+import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import org.hollowmere.store.rpc.RpcTransport;
-import org.hollowmere.store.platform.Futures;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.client.Assurance;
-import java.io.IOException;
-import java.util.List;
-import java.io.InterruptedIOException;
-import java.util.concurrent.TimeUnit;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the short writes of several threads into one request. A request costs three datagrams at each host besides its
@@ -64,8 +63,8 @@ final class WriteCombiner {
 
     /** @param clock in nanoseconds */
     WriteCombiner(Sender sender, LongSupplier clock) {
-this.clock = clock;
-lastEndedAt = clock.getAsLong();
+        this.clock = clock;
+        lastEndedAt = clock.getAsLong();
         this.sender = sender;
     }
 
@@ -104,7 +103,9 @@ lastEndedAt = clock.getAsLong();
         awaitTurn(request);
         try {
             Receipts receipts = sender.write(
-                    request.entries, request.credential.toBytes(), patience(Duration.ofNanos(request.endsAt - request.sentAt)));
+                    request.entries,
+                    request.credential.toBytes(),
+                    patience(Duration.ofNanos(request.endsAt - request.sentAt)));
             onEnded(request, clock.getAsLong() - request.endsAt < 0);
             request.receipts.complete(receipts);
         } catch (InterruptedIOException | RuntimeException e) {
@@ -132,8 +133,7 @@ lastEndedAt = clock.getAsLong();
     }
 
     private long dueAt() {
-        if (!isCongested())
-            return inFlight == 0 ? lastEndedAt : lastSentAt + roundTrip / REQUESTS_PER_ROUND_TRIP;
+        if (!isCongested()) return inFlight == 0 ? lastEndedAt : lastSentAt + roundTrip / REQUESTS_PER_ROUND_TRIP;
         // The pause is for the next writes of those that the last request has just answered.
         return inFlight == 0 ? lastEndedAt + JITTER_NANOS : lastSentAt + 2 * roundTrip;
     }

@@ -1,26 +1,26 @@
 package org.hollowmere.daemon.mail.hosts;
 
-import java.io.IOException;
-import java.util.List;
-import java.time.Duration;
-import org.hollowmere.store.client.Receipts;
-import org.hollowmere.core.crypto.Address;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Map;
-import org.hollowmere.store.record.Holding;
-import org.hollowmere.store.client.Quorum;
-import org.hollowmere.store.SampleRecords;
-import org.hollowmere.store.record.RecordId;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.hollowmere.store.client.Patience;
-import org.hollowmere.store.record.Entry;
-import org.junit.jupiter.api.Timeout;
-import org.hollowmere.store.Polling;
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Its clock moves only while a request is on its way. */
 @Timeout(240)
@@ -45,7 +45,9 @@ class WriteCombinerTest {
     void onACongestedOneWritesShareARequestAndEachGetsItsOwnReceipts() throws Exception {
         roundTrip = Duration.ofSeconds(5);
         write(0);
-        List<FutureTask<List<RecordId>>> writes = IntStream.range(0, 10).mapToObj(i -> new FutureTask<>(() -> write(i))).toList();
+        List<FutureTask<List<RecordId>>> writes = IntStream.range(0, 10)
+                .mapToObj(i -> new FutureTask<>(() -> write(i)))
+                .toList();
         for (Runnable write : writes) {
             Thread thread = Thread.ofPlatform().start(write);
             Polling.await("the write to wait", () -> thread.getState() == Thread.State.TIMED_WAITING);
@@ -57,13 +59,22 @@ class WriteCombinerTest {
     }
 
     private List<RecordId> write(long number) throws IOException {
-        return combiner.write(List.of(SampleRecords.record(number)), new byte[1], Duration.ofMinutes(1)).holdings().values().stream()
-                .flatMap(List::stream).map(Holding::id).toList();
+        return combiner
+                .write(List.of(SampleRecords.record(number)), new byte[1], Duration.ofMinutes(1))
+                .holdings()
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .map(Holding::id)
+                .toList();
     }
 
     private Receipts answer(List<Entry> entries, byte[] credential, Patience patience) {
-        sent.add(new Sent(entries.size(), credential.length, !patience.hedgeAfter().isZero()));
+        sent.add(new Sent(
+                entries.size(), credential.length, !patience.hedgeAfter().isZero()));
         clock.addAndGet(roundTrip.toNanos());
-        return new Receipts(new Quorum(Map.of(), Map.of()), Map.of(HOST, entries.stream().map(it -> Holding.absent(it.id())).toList()));
+        return new Receipts(
+                new Quorum(Map.of(), Map.of()),
+                Map.of(HOST, entries.stream().map(it -> Holding.absent(it.id())).toList()));
     }
 }
