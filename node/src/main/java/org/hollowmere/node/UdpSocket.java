@@ -69,7 +69,8 @@ public final class UdpSocket implements Transport {
         return bind(new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), port));
     }
 
-    static UdpSocket bindWithoutBatches(InetSocketAddress address) throws IOException {
+    /** With the JDK's own calls, as on any system but Linux. */
+    public static UdpSocket bindWithoutBatches(InetSocketAddress address) throws IOException {
         DatagramChannel channel = open(address);
         try {
             return new UdpSocket(channel.bind(address));
@@ -192,7 +193,7 @@ public final class UdpSocket implements Transport {
         if (batches != null && channel.isOpen()) batches.flush();
     }
 
-    DatagramChannel channel() {
+    public DatagramChannel channel() {
         return channel;
     }
 

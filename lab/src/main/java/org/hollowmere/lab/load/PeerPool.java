@@ -24,7 +24,6 @@ import org.hollowmere.node.UdpSocket;
 /** Many peers of the router that is measured, each with a UDP socket on loopback, sharing a few threads. */
 final class PeerPool implements AutoCloseable {
     private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
-    private static final int PACKETS_PER_TURN = 128;
     private static final int KERNEL_BUFFER = 4 << 20;
 
     /** A peer that is driven by an event loop, as a router is. */
@@ -43,10 +42,17 @@ final class PeerPool implements AutoCloseable {
     }
 
     private final List<Row> rows = new ArrayList<>();
+    private final boolean batched;
     private int members;
     private volatile boolean running = true;
 
     PeerPool(int threads) throws IOException {
+        this(threads, false);
+    }
+
+    /** @param batched whether peers send and receive runs of packets as routers on Linux do, which takes a megabyte each */
+    PeerPool(int threads, boolean batched) throws IOException {
+        this.batched = batched;
         while (rows.size() < threads) rows.add(new Row());
     }
 
@@ -80,18 +86,18 @@ final class PeerPool implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         for (Row row : rows) {
-            for (Seat seat : row.seats) seat.channel.close();
+            for (Seat seat : row.seats) seat.socket.close();
             row.selector.close();
         }
     }
 
     private static final class Seat {
-        final DatagramChannel channel;
+        final UdpSocket socket;
         final Member member;
         long due;
 
-        Seat(DatagramChannel channel, Member member, long due) {
-            this.channel = channel;
+        Seat(UdpSocket socket, Member member, long due) {
+            this.socket = socket;
             this.member = member;
             this.due = due;
         }
@@ -102,18 +108,14 @@ final class PeerPool implements AutoCloseable {
         final Selector selector = Selector.open();
         final List<Seat> seats = new ArrayList<>();
         private final Crypto crypto = new SodiumCrypto();
-        private final byte[] packet = new byte[2048];
-        private final ByteBuffer in = ByteBuffer.allocateDirect(packet.length);
-        private final ByteBuffer out = ByteBuffer.allocateDirect(packet.length);
 
         Row() throws IOException {}
 
         void add(long firstTurn, Maker maker) throws IOException, Malformed {
-            DatagramChannel channel = bindAnywhere();
-            Endpoint endpoint = UdpSocket.endpointOf((InetSocketAddress) channel.getLocalAddress());
-            Member member = maker.make(crypto, endpoint, (to, bytes, length) -> send(channel, to, bytes, length));
-            seats.add(new Seat(channel, member, firstTurn));
-            channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, seats.getLast());
+            var anywhere = new InetSocketAddress(LOOPBACK, 0);
+            UdpSocket socket = batched ? UdpSocket.bind(anywhere) : UdpSocket.bindWithoutBatches(anywhere);
+            seats.add(new Seat(socket, maker.make(crypto, socket.endpoint(), socket), firstTurn));
+            socket.channel().register(selector, SelectionKey.OP_READ, seats.getLast());
         }
 
         private void run() {
@@ -131,28 +133,13 @@ final class PeerPool implements AutoCloseable {
         private void turn(Seat seat) {
             seat.member.advance(Deadline.monotonicClock());
             try {
-                for (int i = 0; i < PACKETS_PER_TURN; i++) {
-                    if (!(seat.channel.receive(in.clear()) instanceof InetSocketAddress from)) break;
-                    in.get(0, packet, 0, in.position());
-                    seat.member.receive(UdpSocket.endpointOf(from), packet, in.position());
-                }
+                seat.socket.drainDeferred((from, packet, length, _) -> seat.member.receive(from, packet, length));
+                seat.socket.drain(seat.member::receive);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
             seat.due = seat.member.finishTurn();
-        }
-
-        private void send(DatagramChannel channel, Endpoint to, byte[] bytes, int length) {
-            if (DialBack.is(bytes, length)) {
-                UdpSocket.sendFromNewPort(channel, to, ByteBuffer.wrap(bytes, 0, length));
-                return;
-            }
-            try {
-                var address = new InetSocketAddress(InetAddress.getByAddress(to.revealAddress()), to.port());
-                channel.send(out.clear().put(bytes, 0, length).flip(), address);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            seat.socket.flush();
         }
     }
 }

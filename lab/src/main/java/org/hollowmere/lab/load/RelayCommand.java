@@ -56,6 +56,9 @@ final class RelayCommand implements Callable<Integer> {
             description = "Use small tunnels, and send each one's cells singly, about this far apart.")
     private int gapMillis;
 
+    @Option(names = "--plain-sockets", description = "Its neighbours send and receive one packet at a time.")
+    private boolean plainSockets;
+
     @Option(names = "--no-echo", description = "Measure only the relay.")
     private boolean noEcho;
 
@@ -98,7 +101,7 @@ final class RelayCommand implements Callable<Integer> {
     }
 
     private double pump(Contact relay, ProcessHandle process) throws IOException, InterruptedException, Malformed {
-        try (var peerPool = new PeerPool(threads)) {
+        try (var peerPool = new PeerPool(threads, gapMillis == 0 && !plainSockets)) {
             var cells = new LongAdder();
             for (int i = 0; i < tunnels; i++) {
                 peerPool.add(
