@@ -1,5 +1,7 @@
 package org.hollowmere.core.crypto;
 
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -14,20 +16,22 @@ public record Argon2id(int passes, int memoryMib) {
     public static final int SALT = 16;
 
     private static final int ALGORITHM_ARGON2ID13 = 2;
-    private static final MethodHandle PWHASH = Sodium.slowFunction(
-            "crypto_pwhash", ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+    /** It takes so long that it must not hold up the garbage collector, so its memory is off the heap. */
+    private static final MethodHandle PWHASH = Linker.nativeLinker().downcallHandle(Sodium.function("crypto_pwhash"),
+            FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     public byte[] hash(byte[] password, byte[] salt) {
+        Sodium.sized(salt, SALT);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment out = arena.allocate(Crypto.KEY);
             MemorySegment in = arena.allocateFrom(JAVA_BYTE, password);
-            int status = Sodium.call(
-                    PWHASH,
+            int status = (int) PWHASH.invokeExact(
                     out,
                     out.byteSize(),
                     in,
                     in.byteSize(),
-                    arena.allocateFrom(JAVA_BYTE, Sodium.sized(salt, SALT)),
+                    arena.allocateFrom(JAVA_BYTE, salt),
                     (long) passes,
                     (long) memoryMib << 20,
                     ALGORITHM_ARGON2ID13);
@@ -36,6 +40,8 @@ public record Argon2id(int passes, int memoryMib) {
             out.fill((byte) 0);
             if (status != 0) throw new OutOfMemoryError("Argon2id needs " + memoryMib + " MiB");
             return hash;
+        } catch (Throwable cause) {
+            throw Sodium.broken(cause);
         }
     }
 }

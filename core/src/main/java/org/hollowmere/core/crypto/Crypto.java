@@ -4,10 +4,11 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 
 /**
- * The one cipher suite. An instance belongs to one thread at a time. Nothing here draws randomness: secrets and seeds
+ * The one cipher suite, which seals with ChaCha20-Poly1305.
+ * An instance belongs to one thread at a time. Nothing here draws randomness: secrets and seeds
  * come in as arguments, so that a simulation can be replayed.
  */
-public interface Crypto {
+public interface Crypto extends Aead {
     int KEY = 32;
     int TAG = 16;
     int SIGNATURE = 64;
@@ -32,17 +33,6 @@ public interface Crypto {
 
     /** HMAC-SHA-256 of the parts, joined. */
     byte[] hmac(byte[] key, byte[]... parts);
-
-    /**
-     * ChaCha20-Poly1305 in place, with Noise's nonce layout. The first {@code clear} bytes at {@code offset} are
-     * associated data, the next {@code length} are encrypted, and the tag is written behind them.
-     */
-    void seal(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length);
-
-    /**
-     * Reverses {@link #seal}; {@code length} excludes the tag. If it returns false, the encrypted part is undefined.
-     */
-    boolean open(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length);
 
     /** XORs the buffer with the keystream that {@link #seal} uses for the same key and nonce. */
     void xorKeystream(byte[] key, long nonce, byte[] buffer, int offset, int length);

@@ -17,22 +17,22 @@ import org.hollowmere.core.wire.Malformed;
 
 /** RFC 8032 signatures, and the key blinding of Tor's onion services. */
 final class Ed25519 {
-    private static final MethodHandle KEY_PAIR = Sodium.function("crypto_sign_seed_keypair", ADDRESS, ADDRESS, ADDRESS);
-    private static final MethodHandle SIGN =
-            Sodium.function("crypto_sign_detached", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
-    private static final MethodHandle VERIFY =
-            Sodium.function("crypto_sign_verify_detached", ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
-    private static final MethodHandle TO_MONTGOMERY =
-            Sodium.function("crypto_sign_ed25519_pk_to_curve25519", ADDRESS, ADDRESS);
-    private static final MethodHandle TIMES_POINT =
-            Sodium.function("crypto_scalarmult_ed25519_noclamp", ADDRESS, ADDRESS, ADDRESS);
-    private static final MethodHandle TIMES_BASE =
-            Sodium.function("crypto_scalarmult_ed25519_base_noclamp", ADDRESS, ADDRESS);
-    private static final MethodHandle REDUCE = Sodium.procedure("crypto_core_ed25519_scalar_reduce", ADDRESS, ADDRESS);
-    private static final MethodHandle MULTIPLY =
-            Sodium.procedure("crypto_core_ed25519_scalar_mul", ADDRESS, ADDRESS, ADDRESS);
-    private static final MethodHandle ADD =
-            Sodium.procedure("crypto_core_ed25519_scalar_add", ADDRESS, ADDRESS, ADDRESS);
+    private static final MemorySegment KEY_PAIR = Sodium.function("crypto_sign_seed_keypair");
+    private static final MemorySegment SIGN =
+            Sodium.function("crypto_sign_detached");
+    private static final MemorySegment VERIFY =
+            Sodium.function("crypto_sign_verify_detached");
+    private static final MemorySegment TO_MONTGOMERY =
+            Sodium.function("crypto_sign_ed25519_pk_to_curve25519");
+    private static final MemorySegment TIMES_POINT =
+            Sodium.function("crypto_scalarmult_ed25519_noclamp");
+    private static final MemorySegment TIMES_BASE =
+            Sodium.function("crypto_scalarmult_ed25519_base_noclamp");
+    private static final MemorySegment REDUCE = Sodium.function("crypto_core_ed25519_scalar_reduce");
+    private static final MemorySegment MULTIPLY =
+            Sodium.function("crypto_core_ed25519_scalar_mul");
+    private static final MemorySegment ADD =
+            Sodium.function("crypto_core_ed25519_scalar_add");
 
     /** The subgroup's order less one, little-endian. */
     private static final String MINUS_ONE = "ecd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
@@ -67,7 +67,7 @@ final class Ed25519 {
     static boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
         return publicKey.length == KEY
                 && signature.length == SIGNATURE
-                && call(VERIFY, signature, message, (long) message.length, publicKey) == 0;
+                && call(VERIFY, signature, message, message.length, publicKey) == 0;
     }
 
     /**
@@ -112,7 +112,7 @@ final class Ed25519 {
         return scalar;
     }
 
-    private static byte[] combine(MethodHandle operation, byte[] left, byte[] right) {
+    private static byte[] combine(MemorySegment operation, byte[] left, byte[] right) {
         byte[] scalar = new byte[KEY];
         call(operation, scalar, left, right);
         return scalar;
@@ -133,7 +133,7 @@ final class Ed25519 {
         @Override
         public byte[] sign(byte[] message) {
             byte[] signature = new byte[SIGNATURE];
-            call(SIGN, signature, MemorySegment.NULL, message, (long) message.length, secret);
+            call(SIGN, signature, MemorySegment.NULL, message, message.length, secret);
             return signature;
         }
     }

@@ -8,11 +8,11 @@ import java.util.Arrays;
 
 /** SHA-256, SHA-512 and HMAC-SHA-256, each of several parts joined. */
 final class Sha2 {
-    private static final MethodHandle SHA_256 = Sodium.digest("crypto_hash_sha256");
-    private static final MethodHandle SHA_512 = Sodium.digest("crypto_hash_sha512");
-    private static final MethodHandle HMAC_INIT = Sodium.digest("crypto_auth_hmacsha256_init");
-    private static final MethodHandle HMAC_UPDATE = Sodium.digest("crypto_auth_hmacsha256_update");
-    private static final MethodHandle HMAC_FINAL = Sodium.function("crypto_auth_hmacsha256_final", ADDRESS, ADDRESS);
+    private static final MemorySegment SHA_256 = Sodium.function("crypto_hash_sha256");
+    private static final MemorySegment SHA_512 = Sodium.function("crypto_hash_sha512");
+    private static final MemorySegment HMAC_INIT = Sodium.function("crypto_auth_hmacsha256_init");
+    private static final MemorySegment HMAC_UPDATE = Sodium.function("crypto_auth_hmacsha256_update");
+    private static final MemorySegment HMAC_FINAL = Sodium.function("crypto_auth_hmacsha256_final");
     private static final int HMAC_STATE_LONGS =
             Sodium.call(Sodium.function("crypto_auth_hmacsha256_statebytes")) / 8 + 1;
 
@@ -35,21 +35,13 @@ final class Sha2 {
         feed(HMAC_INIT, state, key);
         feed(HMAC_UPDATE, state, parts);
         byte[] mac = new byte[32];
-        try {
-            int _ = (int) HMAC_FINAL.invokeExact(state, MemorySegment.ofArray(mac));
-        } catch (Throwable cause) {
-            throw Sodium.broken(cause);
-        }
+        Sodium.call(HMAC_FINAL, state, mac);
         return mac;
     }
 
-    private static void feed(MethodHandle function, MemorySegment target, byte[]... parts) {
+    private static void feed(MemorySegment function, MemorySegment target, byte[]... parts) {
         byte[] input = parts.length == 1 ? parts[0] : join(parts);
-        try {
-            int _ = (int) function.invokeExact(target, MemorySegment.ofArray(input), (long) input.length);
-        } catch (Throwable cause) {
-            throw Sodium.broken(cause);
-        }
+        Sodium.call(function, target, input, input.length);
         if (parts.length != 1) Arrays.fill(input, (byte) 0);
     }
 

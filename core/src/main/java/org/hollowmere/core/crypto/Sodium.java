@@ -16,6 +16,16 @@ import java.lang.invoke.MethodHandle;
 final class Sodium {
     private static final String PROPERTY = "hollowmere.libsodium";
     private static final SymbolLookup LIBRARY = load();
+    private static final int MAX_ARGUMENTS = 5;
+
+    /**
+     * Linking each signature takes many milliseconds of a router's start, so most functions share this one. Every
+     * 64-bit calling convention passes a length as it does a pointer, and ignores arguments left over.
+     */
+    private static final MethodHandle ANY = Linker.nativeLinker()
+            .downcallHandle(
+                    FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS),
+                    Linker.Option.critical(true));
 
     static {
         if (call(function("sodium_init")) < 0) throw new IllegalStateException("libsodium could not start");
@@ -23,37 +33,23 @@ final class Sodium {
 
     private Sodium() {}
 
-    /** A function that returns a status. */
-    static MethodHandle function(String name, MemoryLayout... parameters) {
-        return bind(name, FunctionDescriptor.of(JAVA_INT, parameters));
+    static MemorySegment function(String name) {
+        return LIBRARY.findOrThrow(name);
     }
 
-    /** A function that takes so long that it must not hold up the garbage collector. Its memory is off the heap. */
-    static MethodHandle slowFunction(String name, MemoryLayout... parameters) {
-        return Linker.nativeLinker()
-                .downcallHandle(LIBRARY.findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
-    }
-
-    /** A function that cannot fail, and returns nothing. */
-    static MethodHandle procedure(String name, MemoryLayout... parameters) {
-        return bind(name, FunctionDescriptor.ofVoid(parameters));
-    }
-
-    /** A function of an output, an input and the input's length. */
-    static MethodHandle digest(String name) {
-        return function(name, ADDRESS, ADDRESS, JAVA_LONG);
+    /** For calls that must not allocate. The handle takes a {@link #function} first, and returns its status. */
+    static MethodHandle signature(MemoryLayout... parameters) {
+        return Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_INT, parameters), Linker.Option.critical(true));
     }
 
     /**
-     * For calls in which boxing is a negligible cost. Arrays are passed as pointers, so the caller must check their
-     * lengths.
+     * Returns the function's status, if it has one. Arguments are arrays, segments and integers. Arrays are passed as
+     * pointers, so the caller must check their lengths.
      */
-    static int call(MethodHandle function, Object... arguments) {
-        for (int i = 0; i < arguments.length; i++) {
-            if (arguments[i] instanceof byte[] bytes) arguments[i] = MemorySegment.ofArray(bytes);
-        }
+    static int call(MemorySegment function, Object... arguments) {
+        assert arguments.length <= MAX_ARGUMENTS;
         try {
-            return function.invokeWithArguments(arguments) instanceof Integer status ? status : 0;
+            return (int) ANY.invokeExact(function, word(arguments, 0), word(arguments, 1), word(arguments, 2), word(arguments, 3), word(arguments, 4));
         } catch (Throwable cause) {
             throw broken(cause);
         }
@@ -69,9 +65,11 @@ final class Sodium {
         return cause instanceof Error error ? error : new LinkageError("a call into libsodium failed", cause);
     }
 
-    private static MethodHandle bind(String name, FunctionDescriptor descriptor) {
-        return Linker.nativeLinker()
-                .downcallHandle(LIBRARY.findOrThrow(name), descriptor, Linker.Option.critical(true));
+    private static MemorySegment word(Object[] arguments, int index) {
+        if (index >= arguments.length) return MemorySegment.NULL;
+        if (arguments[index] instanceof byte[] bytes) return MemorySegment.ofArray(bytes);
+        if (arguments[index] instanceof Integer number) return MemorySegment.ofAddress(number);
+        return (MemorySegment) arguments[index];
     }
 
     private static SymbolLookup load() {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.crypto;
 
+import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import java.lang.invoke.MethodHandle;
@@ -10,10 +11,10 @@ import org.hollowmere.core.wire.Malformed;
  * library's file; without it, the system's own is used.
  */
 public final class SodiumCrypto implements Crypto {
-    private static final MethodHandle X25519_BASE = Sodium.function("crypto_scalarmult_base", ADDRESS, ADDRESS);
-    private static final MethodHandle X25519 = Sodium.function("crypto_scalarmult", ADDRESS, ADDRESS, ADDRESS);
+    private static final MemorySegment X25519_BASE = Sodium.function("crypto_scalarmult_base");
+    private static final MemorySegment X25519 = Sodium.function("crypto_scalarmult");
 
-    private final ChaChaPoly cipher = new ChaChaPoly();
+    private final SodiumAead cipher = SodiumAead.chaChaPoly();
     private final RouterKeyCache routerKeys = new RouterKeyCache();
 
     @Override
@@ -38,7 +39,7 @@ public final class SodiumCrypto implements Crypto {
 
     @Override
     public void xorKeystream(byte[] key, long nonce, byte[] buffer, int offset, int length) {
-        cipher.xorKeystream(key, nonce, buffer, offset, length);
+        cipher.xorChaCha20(key, nonce, buffer, offset, length);
     }
 
     @Override

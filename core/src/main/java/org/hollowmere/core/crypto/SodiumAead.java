@@ -12,35 +12,18 @@ import java.util.Arrays;
 import org.hollowmere.core.wire.Bytes;
 
 /**
- * RFC 8439 without allocation. A pointer into the caller's array would take a new segment object for every call, so
- * the bytes pass through arrays whose segments are made once; the copies cost far less than the cipher.
+ * One of libsodium's two ciphers with a 12-byte nonce, without allocation. A pointer into the caller's array would take a
+ * new segment object for every call, so the bytes pass through arrays whose segments are made once; the copies cost far
+ * less than the cipher.
  */
-final class ChaChaPoly {
-    private static final MethodHandle ENCRYPT = Sodium.function(
-            "crypto_aead_chacha20poly1305_ietf_encrypt",
-            ADDRESS,
-            ADDRESS,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            ADDRESS,
-            ADDRESS);
-    private static final MethodHandle DECRYPT = Sodium.function(
-            "crypto_aead_chacha20poly1305_ietf_decrypt",
-            ADDRESS,
-            ADDRESS,
-            ADDRESS,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            ADDRESS);
-    private static final MethodHandle XOR = Sodium.function(
-            "crypto_stream_chacha20_ietf_xor_ic", ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_INT, ADDRESS);
-    private static final MemorySegment NONE = MemorySegment.NULL;
+final class SodiumAead implements Aead {
+    private static final MethodHandle ENCRYPT = Sodium.signature(ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS);
+    private static final MethodHandle DECRYPT = Sodium.signature(ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
+    private static final MethodHandle XOR = Sodium.signature(ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_INT, ADDRESS);
+    private static final MemorySegment CHACHA20 = Sodium.function("crypto_stream_chacha20_ietf_xor_ic");
+
+    /** A null pointer. */
+    private static final long NONE = 0;
 
     /** ChaCha20's block 0 is reserved for the Poly1305 key. */
     private static final int FIRST_TEXT_BLOCK = 1;
@@ -50,12 +33,26 @@ final class ChaChaPoly {
     private final Scratch associated = new Scratch(64);
     private final Scratch text = new Scratch(1536);
 
-    void seal(byte[] secret, long counter, byte[] buffer, int offset, int clear, int length) {
+    private final MemorySegment encrypt;
+    private final MemorySegment decrypt;
+
+    private SodiumAead(String encrypt, String decrypt) {
+        this.encrypt = Sodium.function(encrypt);
+        this.decrypt = Sodium.function(decrypt);
+    }
+
+    /** RFC 8439. */
+    static SodiumAead chaChaPoly() {
+        return new SodiumAead("crypto_aead_chacha20poly1305_ietf_encrypt", "crypto_aead_chacha20poly1305_ietf_decrypt");
+    }
+
+    @Override
+    public void seal(byte[] secret, long counter, byte[] buffer, int offset, int clear, int length) {
         MemorySegment data = associated.load(buffer, offset, clear, 0);
         MemorySegment body = text.load(buffer, offset + clear, length, TAG);
         prepare(secret, counter);
         try {
-            int _ = (int) ENCRYPT.invokeExact(
+            int _ = (int) ENCRYPT.invokeExact(encrypt,
                     body, NONE, body, (long) length, data, (long) clear, NONE, nonce.segment, key.segment);
         } catch (Throwable cause) {
             throw Sodium.broken(cause);
@@ -63,14 +60,15 @@ final class ChaChaPoly {
         finish(buffer, offset + clear, length + TAG);
     }
 
-    boolean open(byte[] secret, long counter, byte[] buffer, int offset, int clear, int length) {
+    @Override
+    public boolean open(byte[] secret, long counter, byte[] buffer, int offset, int clear, int length) {
         if (length < 0) return false;
         MemorySegment data = associated.load(buffer, offset, clear, 0);
         MemorySegment body = text.load(buffer, offset + clear, length + TAG, 0);
         prepare(secret, counter);
         int status;
         try {
-            status = (int) DECRYPT.invokeExact(
+            status = (int) DECRYPT.invokeExact(decrypt,
                     body, NONE, NONE, body, (long) length + TAG, data, (long) clear, nonce.segment, key.segment);
         } catch (Throwable cause) {
             throw Sodium.broken(cause);
@@ -79,11 +77,11 @@ final class ChaChaPoly {
         return status == 0;
     }
 
-    void xorKeystream(byte[] secret, long counter, byte[] buffer, int offset, int length) {
+    void xorChaCha20(byte[] secret, long counter, byte[] buffer, int offset, int length) {
         MemorySegment body = text.load(buffer, offset, length, 0);
         prepare(secret, counter);
         try {
-            int _ = (int) XOR.invokeExact(body, body, (long) length, nonce.segment, FIRST_TEXT_BLOCK, key.segment);
+            int _ = (int) XOR.invokeExact(CHACHA20, body, body, (long) length, nonce.segment, FIRST_TEXT_BLOCK, key.segment);
         } catch (Throwable cause) {
             throw Sodium.broken(cause);
         }
