@@ -70,8 +70,8 @@ public final class Daemon implements AutoCloseable {
         this.parts = parts;
         directory = new DataDirectory(settings.data());
         parts.push(directory.lock());
-        Crypto crypto = new SodiumCrypto();
         Role role = Role.of(settings, directory, Runtime.getRuntime().maxMemory());
+        Crypto crypto = role.listed() ? SodiumCrypto.forRelay() : new SodiumCrypto();
         loop = newLoop(settings, role, harness, crypto);
         loop.destinations().limitAddresses(role.maxAddresses());
         disk = new Worker("disk", loop);

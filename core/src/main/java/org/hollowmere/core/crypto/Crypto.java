@@ -1,5 +1,6 @@
 package org.hollowmere.core.crypto;
 
+import org.jspecify.annotations.Nullable;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 
@@ -36,6 +37,11 @@ public interface Crypto extends Aead {
 
     /** XORs the buffer with the keystream that {@link #seal} uses for the same key and nonce. */
     void xorKeystream(byte[] key, long nonce, byte[] buffer, int offset, int length);
+
+    /** AES-256-GCM, if this router offers it to its neighbours for their links. */
+    default @Nullable Aead linkAes() {
+        return null;
+    }
 
     /** The X25519 public key of any 32 secret bytes. */
     byte[] agreementPublic(byte[] secret);

@@ -1,5 +1,6 @@
 package org.hollowmere.core.crypto;
 
+import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -44,6 +45,12 @@ final class SodiumAead implements Aead {
     /** RFC 8439. */
     static SodiumAead chaChaPoly() {
         return new SodiumAead("crypto_aead_chacha20poly1305_ietf_encrypt", "crypto_aead_chacha20poly1305_ietf_decrypt");
+    }
+
+    /** Null without the processor's AES instructions, since tables in their place would leak the key through timing. */
+    static @Nullable SodiumAead aesGcm() {
+        if (Sodium.call(Sodium.function("crypto_aead_aes256gcm_is_available")) == 0) return null;
+        return new SodiumAead("crypto_aead_aes256gcm_encrypt", "crypto_aead_aes256gcm_decrypt");
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.hollowmere.core.crypto;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
@@ -16,6 +17,26 @@ public final class SodiumCrypto implements Crypto {
 
     private final SodiumAead cipher = SodiumAead.chaChaPoly();
     private final RouterKeyCache routerKeys = new RouterKeyCache();
+    private final @Nullable Aead linkAes;
+
+    /** It offers no AES, which would tell a neighbour one bit about the machine. */
+    public SodiumCrypto() {
+        this(null);
+    }
+
+    private SodiumCrypto(@Nullable Aead linkAes) {
+        this.linkAes = linkAes;
+    }
+
+    /** It offers AES for links, if the processor has it. */
+    public static SodiumCrypto forRelay() {
+        return new SodiumCrypto(SodiumAead.aesGcm());
+    }
+
+    @Override
+    public @Nullable Aead linkAes() {
+        return linkAes;
+    }
 
     @Override
     public byte[] hash(byte[]... parts) {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.link;
 
+import org.hollowmere.core.crypto.Aead;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
@@ -19,6 +20,7 @@ final class InitiatorHandshake {
 
     private final byte[] secret;
     private final Noise noise;
+    private final @Nullable Aead aes;
     private final byte[] initiation;
     private final byte @Nullable [] zeroRttKey;
     private boolean hasCookie;
@@ -33,8 +35,9 @@ final class InitiatorHandshake {
     InitiatorHandshake(Crypto crypto, RandomGenerator random, Contact to, long stamp) throws Malformed {
         byte[] responder = crypto.agreementPublicOfRouter(to.id().reveal());
         ZeroRttKey responderZeroRttKey = to.zeroRttKey();
+        aes = crypto.linkAes();
         var payload = new WireWriter()
-                .u32(responderZeroRttKey == null ? 0 : stamp)
+                .u32((responderZeroRttKey == null ? 0 : stamp) | (aes == null ? 0 : Integer.toUnsignedLong(Packets.AES_OFFERED)))
                 .u32(responderZeroRttKey == null ? 0 : ZeroRttReplayFilter.name(responderZeroRttKey));
         secret = Bytes.random(random, Crypto.KEY);
         Noise.Step step = Noise.start(crypto, responder).write(secret, responder, payload.toBytes());
@@ -75,7 +78,9 @@ final class InitiatorHandshake {
     Outcome finish(byte[] response, long now) throws Malformed {
         Noise.Step step = noise.read(secret, Arrays.copyOfRange(response, Packets.AFTER_ID, Packets.RESPONSE_SIZE));
         erase();
-        return new Outcome(step.next().split(true, now), step.bytes()[0] != 0);
+        int flags = step.bytes()[0];
+        PacketKeys keys = step.next().split(true, now).withAes((flags & Packets.AES_AGREED) == 0 ? null : aes);
+        return new Outcome(keys, (flags & Packets.ZERO_RTT_ACCEPTED) != 0);
     }
 
     void erase() {

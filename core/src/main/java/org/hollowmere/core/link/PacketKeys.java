@@ -1,5 +1,7 @@
 package org.hollowmere.core.link;
 
+import org.hollowmere.core.crypto.Aead;
+import org.jspecify.annotations.Nullable;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Bytes;
 
@@ -16,10 +18,18 @@ final class PacketKeys {
     private boolean sendingOdd;
     private boolean receivingOdd;
 
+    private @Nullable Aead aes;
+
     PacketKeys(byte[] sending, byte[] receiving, long now) {
         this.sending = sending;
         this.receiving = receiving;
         this.sendingSince = now;
+    }
+
+    /** Before any packet. With null, the cipher stays ChaCha20-Poly1305. */
+    PacketKeys withAes(@Nullable Aead agreed) {
+        aes = agreed;
+        return this;
     }
 
     /** Seals the transport packet at {@code start}, whose sealed part has {@code length} bytes, and marks its epoch. */
@@ -32,15 +42,15 @@ final class PacketKeys {
             sendingSince = now;
         }
         if (sendingOdd) packet[start] |= Packets.ODD_EPOCH;
-        crypto.seal(sending, number, packet, start, Packets.CLEAR_SIZE, length);
+        cipher(crypto).seal(sending, number, packet, start, Packets.CLEAR_SIZE, length);
     }
 
     /** A late packet from the previous epoch fails to decrypt, and is recovered like any lost packet. */
     boolean open(Crypto crypto, long number, byte[] packet, int start, int length) {
         boolean odd = (packet[start] & Packets.ODD_EPOCH) != 0;
-        if (odd == receivingOdd) return crypto.open(receiving, number, packet, start, Packets.CLEAR_SIZE, length);
+        if (odd == receivingOdd) return cipher(crypto).open(receiving, number, packet, start, Packets.CLEAR_SIZE, length);
         byte[] next = successor(crypto, receiving);
-        if (!crypto.open(next, number, packet, start, Packets.CLEAR_SIZE, length)) return false;
+        if (!cipher(crypto).open(next, number, packet, start, Packets.CLEAR_SIZE, length)) return false;
         Noise.erase(receiving);
         receiving = next;
         receivingOdd = odd;
@@ -50,6 +60,10 @@ final class PacketKeys {
     void erase() {
         Noise.erase(sending);
         Noise.erase(receiving);
+    }
+
+    private Aead cipher(Crypto crypto) {
+        return aes == null ? crypto : aes;
     }
 
     static byte[] successor(Crypto crypto, byte[] key) {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.link;
 
+import org.hollowmere.core.crypto.Aead;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
@@ -33,14 +34,17 @@ final class Responder {
         byte[] theirs = Arrays.copyOf(message, Crypto.KEY);
         Noise.Step first = start.read(staticSecret, message);
 
+        int stamp = Bytes.i32(first.bytes(), 0);
+        Aead aes = (stamp & Packets.AES_OFFERED) == 0 ? null : context.crypto().linkAes();
         byte[] zeroRttSecret =
-                replayFilter.admit(id, Bytes.i32(first.bytes(), 0), Bytes.i32(first.bytes(), Integer.BYTES), now);
+                replayFilter.admit(id, stamp & ~Packets.AES_OFFERED, Bytes.i32(first.bytes(), Integer.BYTES), now);
         byte[] zeroRttKey = zeroRttSecret == null
                 ? null
                 : first.next().zeroRttKey(context.crypto().agree(zeroRttSecret, theirs));
 
         byte[] ours = Bytes.random(random, Crypto.KEY);
-        Noise.Step second = first.next().write(ours, theirs, new byte[] {(byte) (zeroRttKey == null ? 0 : 1)});
+        int flags = (zeroRttKey == null ? 0 : Packets.ZERO_RTT_ACCEPTED) | (aes == null ? 0 : Packets.AES_AGREED);
+        Noise.Step second = first.next().write(ours, theirs, new byte[] {(byte) flags});
         Noise.erase(ours);
         first.next().erase();
         byte[] response = new WireWriter()
@@ -54,6 +58,6 @@ final class Responder {
                 id,
                 from,
                 null,
-                new HandshakeState(answering, second.next().split(false, now)));
+                new HandshakeState(answering, second.next().split(false, now).withAes(aes)));
     }
 }

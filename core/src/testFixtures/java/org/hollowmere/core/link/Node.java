@@ -1,5 +1,6 @@
 package org.hollowmere.core.link;
 
+import org.hollowmere.core.crypto.Crypto;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -32,6 +33,10 @@ final class Node implements LinkListener, NetworkTime {
     final Line uplink;
     final Line downlink = new Line(Integer.MAX_VALUE);
     Links links;
+
+    /** It takes effect at the next restart. */
+    Crypto crypto;
+
     boolean frozen;
     boolean sure = true;
     long clockError;
@@ -46,6 +51,7 @@ final class Node implements LinkListener, NetworkTime {
         this.endpoint = endpoint;
         this.seed = seed;
         this.upKbit = upKbit;
+        crypto = network.crypto;
         uplink = new Line(upKbit);
         restart();
     }
@@ -53,7 +59,7 @@ final class Node implements LinkListener, NetworkTime {
     void restart() {
         timers = new Timers(network.now);
         links = new Links(
-                new Environment(network.crypto, network.random.split(), timers, this, network.memory),
+                new Environment(crypto, network.random.split(), timers, this, network.memory),
                 Internet.TESTNET,
                 seed,
                 upKbit,

@@ -107,7 +107,7 @@ final class PeerPool implements AutoCloseable {
         final Thread thread = Thread.ofPlatform().name("crowd").daemon().unstarted(this::run);
         final Selector selector = Selector.open();
         final List<Seat> seats = new ArrayList<>();
-        private final Crypto crypto = new SodiumCrypto();
+        private final Crypto crypto = SodiumCrypto.forRelay();
 
         Row() throws IOException {}
 
