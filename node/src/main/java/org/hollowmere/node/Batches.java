@@ -10,15 +10,24 @@ import org.jspecify.annotations.Nullable;
  * must not be loaded.
  */
 final class Batches {
+    /** After so many packets in large batches, the buffers for runs are worth their half a megabyte. */
+    static final int BUSY_AFTER_PACKETS = 8_192;
+
+    /** A smaller batch is no sign of load. */
+    private static final int LARGE_BATCH = 32;
+
     private final int descriptor;
-    private final MmsghdrArray in;
+    private final boolean ipv4;
     private final MmsghdrArray out;
     private final SegmentedMmsghdrArray runs;
     private final Runnable onUnsent;
+    private MmsghdrArray in;
     private int waiting;
+    private long inLargeBatches;
 
     private Batches(int descriptor, MmsghdrArray in, boolean ipv4, Runnable onUnsent) {
         this.descriptor = descriptor;
+        this.ipv4 = ipv4;
         this.in = in;
         this.out = new MmsghdrArray(ipv4);
         this.runs = new SegmentedMmsghdrArray(out, Libc.hasUdpOption(descriptor, SegmentedMmsghdrArray.UDP_SEGMENT));
@@ -27,7 +36,7 @@ final class Batches {
 
     /** Null if no socket of ours can be found at {@code own}. */
     static @Nullable Batches of(Endpoint own, boolean ipv4, Runnable onUnsent) {
-        var in = new MmsghdrArray(ipv4);
+        var in = MmsghdrArray.forReceiving(ipv4, false);
         int descriptor = Libc.udpSocketsAt(own, in).findFirst().orElse(-1);
         return descriptor < 0 ? null : new Batches(descriptor, in, ipv4, onUnsent);
     }
@@ -58,9 +67,18 @@ final class Batches {
 
     /** Delivers one batch of received packets, using {@code packet} as the buffer, and returns their number. */
     int drain(PacketSink router, byte[] packet) {
-        int count = Libc.receive(descriptor, in);
-        for (int i = 0; i < count; i++) router.send(in.sender(i), packet, in.get(i, packet));
-        return count;
+        int packets = in.drain(descriptor, router, packet);
+        if (packets >= LARGE_BATCH) inLargeBatches += packets;
+        return packets;
+    }
+
+    boolean shouldReceiveRuns() {
+        return inLargeBatches >= BUSY_AFTER_PACKETS && in.count() == MmsghdrArray.COUNT;
+    }
+
+    void receiveRuns() {
+        in = MmsghdrArray.forReceiving(ipv4, true);
+        Libc.enableUdpOption(descriptor, MmsghdrArray.UDP_GRO);
     }
 
     /** Some network cards and low-MTU paths refuse segmentation offload, but accept the packets one by one. */

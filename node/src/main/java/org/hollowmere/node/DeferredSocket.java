@@ -1,5 +1,7 @@
 package org.hollowmere.node;
 
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.link.PacketSink;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * it, so they wake nobody. For 64-bit Linux only: see {@code SO_ATTACH_REUSEPORT_CBPF} in socket(7).
  */
 final class DeferredSocket implements Closeable {
-    private static final int SO_TIMESTAMP = 29;
+    static final int SO_TIMESTAMP = 29;
     private static final int SO_ATTACH_REUSEPORT_CBPF = 51;
 
     // Classic BPF, as in linux/filter.h.
@@ -31,12 +33,15 @@ final class DeferredSocket implements Closeable {
 
     private final DatagramChannel channel;
     private final int descriptor;
-    private final MmsghdrArray in;
+    private final Batches batches;
+    private final PacketSink withAge = this::deliver;
+    private Transport.DeferredSink sink = (_, _, _, _) -> {};
+    private long drainedAt;
 
-    private DeferredSocket(DatagramChannel channel, int descriptor, MmsghdrArray in) {
+    private DeferredSocket(DatagramChannel channel, int descriptor, Batches batches) {
         this.channel = channel;
         this.descriptor = descriptor;
-        this.in = in;
+        this.batches = batches;
     }
 
     /**
@@ -62,21 +67,25 @@ final class DeferredSocket implements Closeable {
             second.close();
             return null;
         }
-        in.makeRoomForTimestamps();
-        return new DeferredSocket(second, descriptor, in);
+        return new DeferredSocket(second, descriptor, batches);
     }
 
     /** Delivers one batch of received packets, using {@code packet} as the buffer, and returns their number. */
     int drain(Transport.DeferredSink router, byte[] packet) {
-        int count = Libc.receive(descriptor, in);
-        long now = count == 0 ? 0 : System.currentTimeMillis();
-        for (int i = 0; i < count; i++) {
-            long ageMillis = now - in.timestampMillis(i);
-            int length = in.get(i, packet);
-            // The kernel steers a run of segments by its first, so other packets can come here too.
-            router.receive(in.sender(i), packet, length, Deferrable.is(packet, length) ? ageMillis : 0);
-        }
-        return count;
+        sink = router;
+        drainedAt = System.currentTimeMillis();
+        return batches.receiveBuffers().drain(descriptor, withAge, packet);
+    }
+
+    /** The kernel asks either socket of the port whether to join a sender's packets, so both must agree. */
+    void receiveRuns() {
+        Libc.enableUdpOption(descriptor, MmsghdrArray.UDP_GRO);
+    }
+
+    /** The kernel steers a run of segments by its first, so other packets can come here too. */
+    private void deliver(Endpoint from, byte[] packet, int length) {
+        long ageMillis = drainedAt - batches.receiveBuffers().timestampMillis();
+        sink.receive(from, packet, length, Deferrable.is(packet, length) ? ageMillis : 0);
     }
 
     @Override

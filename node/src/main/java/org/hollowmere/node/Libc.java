@@ -40,10 +40,10 @@ final class Libc {
                         && scratch.sender(0).equals(own));
     }
 
-    /** Fills {@code messages} with waiting packets, and returns their number. */
+    /** Fills {@code messages} with what is waiting, and returns how many it has filled. */
     static int receive(int descriptor, MmsghdrArray messages) {
         try {
-            return Math.max(0, (int) RECEIVE.invokeExact(descriptor, messages.pointer(0), MmsghdrArray.COUNT, 0, 0L));
+            return Math.max(0, (int) RECEIVE.invokeExact(descriptor, messages.pointer(0), messages.count(), 0, 0L));
         } catch (Throwable cause) {
             throw broken(cause);
         }
@@ -70,8 +70,16 @@ final class Libc {
 
     /** True if the kernel accepted the option. */
     static boolean setSocketOption(int descriptor, int option, MemorySegment value) {
+        return setOption(descriptor, SOL_SOCKET, option, value);
+    }
+
+    static boolean enableUdpOption(int descriptor, int option) {
+        return setOption(descriptor, SegmentedMmsghdrArray.IPPROTO_UDP, option, intValue(1));
+    }
+
+    private static boolean setOption(int descriptor, int level, int option, MemorySegment value) {
         try {
-            return (int) SET_OPTION.invokeExact(descriptor, SOL_SOCKET, option, value, (int) value.byteSize()) == 0;
+            return (int) SET_OPTION.invokeExact(descriptor, level, option, value, (int) value.byteSize()) == 0;
         } catch (Throwable cause) {
             throw broken(cause);
         }

@@ -1,5 +1,6 @@
 package org.hollowmere.node;
 
+import org.hollowmere.core.link.PacketSink;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,6 +17,12 @@ final class MmsghdrArray {
     static final int ADDRESS_SIZE = 28;
 
     static final int MAX_PACKET = 1536;
+
+    /** Lets the kernel join equally long packets from one sender into a run (generic receive offload, Linux 5.0). */
+    static final int UDP_GRO = 104;
+
+    private static final int RUNS = 8;
+    private static final int MAX_RUN_BYTES = 1 << 16;
     private static final int REMEMBERED_SENDERS = 1 << 14;
     private static final short AF_INET = 2;
     private static final short AF_INET6 = 10;
@@ -32,16 +39,18 @@ final class MmsghdrArray {
     // Offsets within a slot, which starts with the iovec.
     private static final int LENGTH = 8;
     private static final int NAME = 16;
-    private static final int TIMESTAMP = 48;
-    /** A {@code cmsghdr} and a {@code timeval}. */
-    private static final int TIMESTAMP_SIZE = 32;
+    private static final int CONTROLS = 48;
 
-    private static final int PACKET = TIMESTAMP + TIMESTAMP_SIZE;
-    private static final int SLOT_SIZE = PACKET + MAX_PACKET;
+    /** Two {@code cmsghdr}s, with a {@code timeval} and a segment's size. */
+    private static final int CONTROLS_SIZE = 64;
 
-    private final ByteBuffer memory = ByteBuffer.allocateDirect(slot(COUNT)).order(ByteOrder.nativeOrder());
-    private final ByteBuffer network = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
-    private final long base = MemorySegment.ofBuffer(memory).address();
+    private static final int PACKET = CONTROLS + CONTROLS_SIZE;
+
+    private final int count;
+    private final int slotSize;
+    private final ByteBuffer memory;
+    private final ByteBuffer network;
+    private final long base;
     private final boolean ipv4;
     private final long[] highs = new long[COUNT];
     private final long[] lows = new long[COUNT];
@@ -49,30 +58,51 @@ final class MmsghdrArray {
     /** Caches senders' addresses, to avoid an allocation for each packet. A collision replaces the older entry. */
     private final @Nullable Endpoint[] senders = new Endpoint[REMEMBERED_SENDERS];
 
-    private int controlLength;
+    private long timestampMillis;
 
     MmsghdrArray(boolean ipv4) {
+        this(ipv4, COUNT, MAX_PACKET);
+    }
+
+    private MmsghdrArray(boolean ipv4, int count, int messageSize) {
         this.ipv4 = ipv4;
-        for (int i = 0; i < COUNT; i++) {
+        this.count = count;
+        slotSize = PACKET + messageSize;
+        memory = ByteBuffer.allocateDirect(slot(count)).order(ByteOrder.nativeOrder());
+        network = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
+        base = MemorySegment.ofBuffer(memory).address();
+        for (int i = 0; i < count; i++) {
             memory.putLong(i * HEADER_SIZE, addressPointer(i)).putInt(i * HEADER_SIZE + NAME_LENGTH, ADDRESS_SIZE);
             memory.putLong(i * HEADER_SIZE + IOV, base + slot(i)).putLong(i * HEADER_SIZE + IOV_COUNT, 1);
-            memory.putLong(slot(i), base + slot(i) + PACKET).putLong(slot(i) + LENGTH, MAX_PACKET);
+            memory.putLong(i * HEADER_SIZE + CONTROL, base + slot(i) + CONTROLS);
+            memory.putLong(slot(i), base + slot(i) + PACKET).putLong(slot(i) + LENGTH, messageSize);
         }
     }
 
-    /** For an array that is only received into. */
-    void makeRoomForTimestamps() {
-        controlLength = TIMESTAMP_SIZE;
-        for (int i = 0; i < COUNT; i++) {
-            memory.putLong(i * HEADER_SIZE + CONTROL, base + slot(i) + TIMESTAMP)
-                    .putLong(i * HEADER_SIZE + CONTROL_LENGTH, controlLength);
-        }
+    /** One to receive into: single packets, or a few runs that the kernel has joined. */
+    static MmsghdrArray forReceiving(boolean ipv4, boolean runs) {
+        var array = runs ? new MmsghdrArray(ipv4, RUNS, MAX_RUN_BYTES) : new MmsghdrArray(ipv4);
+        for (int i = 0; i < array.count; i++) array.resetControl(i);
+        return array;
     }
 
-    /** When a packet arrived, in Unix milliseconds, if its socket has {@code SO_TIMESTAMP}. */
-    long timestampMillis(int index) {
-        int timeval = slot(index) + TIMESTAMP + TIMESTAMP_SIZE / 2;
-        return memory.getLong(timeval) * 1000 + memory.getLong(timeval + Long.BYTES) / 1000;
+    int count() {
+        return count;
+    }
+
+    /** Delivers about {@link #COUNT} of a socket's waiting packets at most, through the buffer {@code packet}, and returns their number. */
+    int drain(int descriptor, PacketSink to, byte[] packet) {
+        int packets = 0;
+        for (int filled = count; filled == count && packets < COUNT; ) {
+            filled = Libc.receive(descriptor, this);
+            for (int i = 0; i < filled; i++) packets += deliver(i, to, packet);
+        }
+        return packets;
+    }
+
+    /** When the packet that is being delivered arrived, in Unix milliseconds, if its socket has {@code SO_TIMESTAMP}. */
+    long timestampMillis() {
+        return timestampMillis;
     }
 
     long pointer(int index) {
@@ -111,12 +141,22 @@ final class MmsghdrArray {
         return true;
     }
 
-    /** Copies out a packet that was received, and returns its length. */
-    int get(int index, byte[] packet) {
-        int length = memory.getInt(index * HEADER_SIZE + RECEIVED);
-        memory.putLong(index * HEADER_SIZE + CONTROL_LENGTH, controlLength); // The kernel has overwritten it.
-        memory.get(slot(index) + PACKET, packet, 0, length);
-        return length;
+    private int deliver(int index, PacketSink to, byte[] packet) {
+        int left = memory.getInt(index * HEADER_SIZE + RECEIVED);
+        int segmentAt = controlData(index, UDP_GRO);
+        int segment = segmentAt < 0 ? left : memory.getInt(segmentAt);
+        int timeval = controlData(index, DeferredSocket.SO_TIMESTAMP);
+        if (timeval >= 0) timestampMillis = memory.getLong(timeval) * 1000 + memory.getLong(timeval + Long.BYTES) / 1000;
+        resetControl(index);
+        Endpoint from = sender(index);
+        int packets = 0;
+        do {
+            int length = Math.min(Math.min(segment, left), MAX_PACKET);
+            memory.get(slot(index) + PACKET + packets++ * segment, packet, 0, length);
+            to.send(from, packet, length);
+            left -= segment;
+        } while (left > 0);
+        return packets;
     }
 
     Endpoint sender(int index) {
@@ -133,7 +173,22 @@ final class MmsghdrArray {
         return sender;
     }
 
-    private static int slot(int index) {
-        return COUNT * HEADER_SIZE + index * SLOT_SIZE;
+    /** Where the data of the control message of this type is, or -1. The two types that we ask for differ. */
+    private int controlData(int index, int type) {
+        int at = slot(index) + CONTROLS;
+        long end = at + memory.getLong(index * HEADER_SIZE + CONTROL_LENGTH);
+        for (; at < end; at += Math.ceilDiv((int) memory.getLong(at), Long.BYTES) * Long.BYTES) {
+            if (memory.getInt(at + SegmentedMmsghdrArray.TYPE) == type) return at + SegmentedMmsghdrArray.DATA;
+        }
+        return -1;
+    }
+
+    /** The kernel overwrites the room for control messages with what it has used. */
+    private void resetControl(int index) {
+        memory.putLong(index * HEADER_SIZE + CONTROL_LENGTH, CONTROLS_SIZE);
+    }
+
+    private int slot(int index) {
+        return count * HEADER_SIZE + index * slotSize;
     }
 }

@@ -21,8 +21,8 @@ final class SegmentedMmsghdrArray {
 
     // Offsets within a {@code cmsghdr}.
     private static final int LEVEL = 8;
-    private static final int TYPE = 12;
-    private static final int DATA = 16;
+    static final int TYPE = 12;
+    static final int DATA = 16;
     private static final int CONTROL_SIZE = 24;
 
     private static final int IOVEC_SIZE = 16;

@@ -165,6 +165,10 @@ public final class UdpSocket implements Transport {
 
     @Override
     public boolean drain(PacketSink router) throws IOException {
+        if (batches != null && batches.shouldReceiveRuns()) {
+            batches.receiveRuns();
+            if (deferred != null) deferred.receiveRuns();
+        }
         if (batches != null) return batches.drain(router, packet) < MmsghdrArray.COUNT;
         for (int i = 0; i < MmsghdrArray.COUNT; i++) {
             if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) return true;

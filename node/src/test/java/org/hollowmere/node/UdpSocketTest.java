@@ -88,6 +88,27 @@ class UdpSocketTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1", "::1"})
+    void aBusySocketTakesWholeRunsAndCutsThemUpAgain(String host) throws IOException {
+        try (UdpSocket sender = bind(host);
+                UdpSocket busy = bind(host)) {
+            assertThat(sender.startBatching() && busy.startBatching()).isTrue();
+            int burst = 70;
+            for (int round = 0; round < 2 * Batches.BUSY_AFTER_PACKETS / burst; round++) {
+                var sent = new ArrayList<Packet>();
+                for (int i = 0; i < burst; i++) {
+                    byte[] bytes = new byte[i % (2 + round % 50) == 0 ? 100 + i : 1200];
+                    Arrays.fill(bytes, 1, bytes.length, (byte) (round + i));
+                    sender.send(endpoint(busy, host), bytes, bytes.length);
+                    sent.add(packet(endpoint(sender, host), bytes, bytes.length));
+                }
+                sender.flush();
+                assertThat(receive(busy, burst)).isEqualTo(sent);
+            }
+        }
+    }
+
     /** Otherwise each reflector would time only its own part of the train, and the line would seem that much wider. */
     @ParameterizedTest
     @ValueSource(ints = {3, 40})
