@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders frames by self-clocked fair queuing (Golestani), so that a light tunnel does not wait behind the heavy ones on
- * its link. The frames are the nodes of a skew heap, so queuing allocates nothing.
+ * its link. The flows' first frames are the nodes of a skew heap, so queuing allocates nothing.
  */
 final class FairFrameQueue implements WaitingFrames {
     /** A flow that has used less than its share may send so many bytes at once. A first contact needs them all. */
@@ -18,6 +18,8 @@ final class FairFrameQueue implements WaitingFrames {
 
         /** The virtual time at which its last frame is due. */
         private long finish = NEW;
+
+        private @Nullable OutgoingFrame last;
     }
 
     private final FrameQueue resends = new FrameQueue();
@@ -38,7 +40,10 @@ final class FairFrameQueue implements WaitingFrames {
         frame.finish = flow.finish;
         frame.next = null;
         frame.child = null;
-        root = merge(root, frame);
+        frame.flow = flow;
+        if (flow.last == null) root = merge(root, frame);
+        else flow.last.behind = frame;
+        flow.last = frame;
         heapCost += frame.cost();
     }
 
@@ -60,7 +65,10 @@ final class FairFrameQueue implements WaitingFrames {
         }
         OutgoingFrame frame = requireNonNull(root);
         root = merge(frame.child, frame.next);
+        if (frame.behind == null) requireNonNull(frame.flow).last = null;
+        else root = merge(root, frame.behind);
         frame.child = null;
+        frame.behind = null;
         virtualTime = Math.max(virtualTime, frame.finish);
         heapCost -= frame.cost();
     }

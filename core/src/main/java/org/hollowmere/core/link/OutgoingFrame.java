@@ -43,6 +43,12 @@ final class OutgoingFrame {
     @Nullable
     OutgoingFrame child;
 
+    /** The next frame of its flow, which enters the heap when this one leaves. */
+    @Nullable
+    OutgoingFrame behind;
+
+    FairFrameQueue.@Nullable Flow flow;
+
     OutgoingFrame(int capacity) {
         bytes = new byte[capacity];
     }
