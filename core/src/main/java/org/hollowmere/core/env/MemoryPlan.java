@@ -9,8 +9,9 @@ package org.hollowmere.core.env;
  * crowds alone, and a flood of anything else makes a router no larger. A yet larger heap enlarges every share.
  *
  * @param client whether the router only dials out, and so needs nothing for other routers' tunnels and records
+ * @param onlyRelays whether it can have no destination, so that the crowds' part is for tunnels and their links instead
  */
-public record MemoryPlan(long heapBytes, boolean client) {
+public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
     /** For the largest heap that {@code daemon/jvm/router.options} allows. Simulated routers have this plan too. */
     public static final MemoryPlan SHIPPED = new MemoryPlan(1L << 30, false);
 
@@ -46,6 +47,15 @@ public record MemoryPlan(long heapBytes, boolean client) {
             this.clientShare = clientShare;
         }
 
+        private int shareForRelaying() {
+            return switch (this) {
+                case TUNNELS -> 500;
+                case LINKS -> 200;
+                case FRAMES -> 100;
+                default -> 0;
+            };
+        }
+
         private int shareForCrowds() {
             return switch (this) {
                 case STREAMS -> 700;
@@ -55,10 +65,14 @@ public record MemoryPlan(long heapBytes, boolean client) {
         }
     }
 
+    public MemoryPlan(long heapBytes, boolean client) {
+        this(heapBytes, client, false);
+    }
+
     public long bytes(Use use) {
         long forCrowds = Math.clamp(heapBytes - BASE.heapBytes, 0, SHIPPED.heapBytes - BASE.heapBytes);
         return (heapBytes - forCrowds) / 1000 * (client ? use.clientShare : use.share)
-                + forCrowds / 1000 * use.shareForCrowds();
+                + forCrowds / 1000 * (onlyRelays ? use.shareForRelaying() : use.shareForCrowds());
     }
 
     /** How many things of this size the share holds. */

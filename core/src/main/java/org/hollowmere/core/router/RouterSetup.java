@@ -98,6 +98,6 @@ public record RouterSetup(
 
     public MemoryPlan memory() {
         return new MemoryPlan(
-                heapBytes, config.profile().isVisitor() && config.maxAddresses() == RouterConfig.SHARED_MEMORY);
+                heapBytes, config.profile().isVisitor() && config.maxAddresses() == RouterConfig.SHARED_MEMORY, config.maxTunnels() == 0);
     }
 }

@@ -48,6 +48,14 @@ class MemoryPlanTest {
     }
 
     @Test
+    void aRouterThatOnlyRelaysGivesTheCrowdsPartToTunnels() {
+        var plan = new MemoryPlan(PLAN.heapBytes(), false, true);
+        assertThat(plan.bytes(Use.TUNNELS)).isGreaterThan(5 * PLAN.bytes(Use.TUNNELS));
+        assertThat(Arrays.stream(Use.values()).mapToLong(plan::bytes).sum())
+                .isLessThanOrEqualTo(plan.heapBytes() / 5 * 4);
+    }
+
+    @Test
     void aFloodfillsTablesFitTheirShare() throws ReflectiveOperationException {
         long record = limit("netdb.record.LeaseRecord.MAX_CIPHERTEXT") + 400;
         long records = limit("netdb.floodfill.Floodfill.MAX_RECORDS") + limit("netdb.floodfill.Floodfill.MAX_COPIES");
