@@ -100,4 +100,4 @@ The difference is mostly the JDK's ML-KEM, which C1 runs without its vector code
 The senders were eight destinations, so lookups were cached, and each rate lasted only 12 s.
 
 A relay, with its load generator under the same compiler, forwarded 47,000 and 58,000 cells a second with C1, and 69,000 and 59,000 with C2 (`lab busy relay --seconds 4 --threads 3`, on a full machine, before the new cells).
-The [guide](../../docs/guides/run-a-relay.md#if-it-fills-a-core) tells such operators to turn C2 on. A native ML-KEM would be the next step.
+The [guide](../../docs/guides/run-a-relay.md) told such operators to turn C2 on. A native ML-KEM would be the next step.

@@ -3,6 +3,7 @@ package org.hollowmere.daemon;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.api.ErrorHints;
+import org.hollowmere.daemon.config.FastRelay;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
 import org.hollowmere.node.store.DataDirectory;
@@ -54,6 +55,11 @@ final class Upkeep {
         if (loop.now() >= nextWarning) {
             ErrorHints.on(status, loop).forEach(LOG::warn);
             nextWarning = loop.now() + LONGEST_PAUSE_MILLIS;
+        }
+        if (joined && status.listed() && status.uplinkKbit() >= FastRelay.MIN_KBIT) {
+            disk.run(
+                    () -> FastRelay.recordFastLine(directory),
+                    e -> LOG.debug("Cannot record the line's speed: {}", e.getMessage()));
         }
         savePeers();
         // Save often at first, so that a crash does not lose the new guards. Later, little changes.

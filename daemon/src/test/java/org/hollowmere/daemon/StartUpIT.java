@@ -22,6 +22,8 @@ import org.hollowmere.daemon.fixture.Wire;
 import org.hollowmere.node.RouterLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.sqlite.SQLiteJDBCLoader;
 
 /** What a router that is short of CPU cannot afford when it starts. */
@@ -46,6 +48,27 @@ class StartUpIT {
                     assertThat(router.awaitLine(" " + name + " source:")).contains("shared objects file");
                 }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000, true", "100000, false"})
+    void onlyARelayOnAFastLineTakesTheOptimisingCompiler(int upKbit, boolean takesIt) throws Exception {
+        String listen = "127.0.0.1:" + FreePorts.next();
+        Path folder = data.resolve("two words");
+        try (Run router = Run.start(
+                "router",
+                "--testnet",
+                "--relay",
+                "--floodfill",
+                "--listen",
+                listen,
+                "--data",
+                folder,
+                "--up-kbit=" + upKbit)) {
+            assertThat(router.awaitLine("Started on UDP port")).endsWith(folder.toString());
+            assertThat(router.process().info().commandLine().orElseThrow().contains("fast-relay.options"))
+                    .isEqualTo(takesIt);
         }
     }
 

@@ -1,7 +1,5 @@
 package org.hollowmere.node;
 
-import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.link.PacketSink;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
@@ -14,6 +12,8 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.DatagramChannel;
 import org.hollowmere.core.link.Deferrable;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package org.hollowmere.node;
 
-import org.hollowmere.core.link.PacketSink;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +146,8 @@ final class MmsghdrArray {
         int segmentAt = controlData(index, UDP_GRO);
         int segment = segmentAt < 0 ? left : memory.getInt(segmentAt);
         int timeval = controlData(index, DeferredSocket.SO_TIMESTAMP);
-        if (timeval >= 0) timestampMillis = memory.getLong(timeval) * 1000 + memory.getLong(timeval + Long.BYTES) / 1000;
+        if (timeval >= 0)
+            timestampMillis = memory.getLong(timeval) * 1000 + memory.getLong(timeval + Long.BYTES) / 1000;
         resetControl(index);
         Endpoint from = sender(index);
         int packets = 0;

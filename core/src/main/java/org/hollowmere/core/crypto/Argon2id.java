@@ -1,13 +1,13 @@
 package org.hollowmere.core.crypto;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -18,8 +18,11 @@ public record Argon2id(int passes, int memoryMib) {
     private static final int ALGORITHM_ARGON2ID13 = 2;
 
     /** It takes so long that it must not hold up the garbage collector, so its memory is off the heap. */
-    private static final MethodHandle PWHASH = Linker.nativeLinker().downcallHandle(Sodium.function("crypto_pwhash"),
-            FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle PWHASH = Linker.nativeLinker()
+            .downcallHandle(
+                    Sodium.function("crypto_pwhash"),
+                    FunctionDescriptor.of(
+                            JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     public byte[] hash(byte[] password, byte[] salt) {
         Sodium.sized(salt, SALT);

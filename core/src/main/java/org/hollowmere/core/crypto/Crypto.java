@@ -1,8 +1,8 @@
 package org.hollowmere.core.crypto;
 
-import org.jspecify.annotations.Nullable;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one cipher suite, which seals with ChaCha20-Poly1305.

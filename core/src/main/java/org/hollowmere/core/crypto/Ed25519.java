@@ -1,14 +1,11 @@
 package org.hollowmere.core.crypto;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.hollowmere.core.crypto.Crypto.KEY;
 import static org.hollowmere.core.crypto.Crypto.SIGNATURE;
 import static org.hollowmere.core.crypto.Sodium.call;
 import static org.hollowmere.core.crypto.Sodium.sized;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.hollowmere.core.crypto.Crypto.Signer;
@@ -18,21 +15,14 @@ import org.hollowmere.core.wire.Malformed;
 /** RFC 8032 signatures, and the key blinding of Tor's onion services. */
 final class Ed25519 {
     private static final MemorySegment KEY_PAIR = Sodium.function("crypto_sign_seed_keypair");
-    private static final MemorySegment SIGN =
-            Sodium.function("crypto_sign_detached");
-    private static final MemorySegment VERIFY =
-            Sodium.function("crypto_sign_verify_detached");
-    private static final MemorySegment TO_MONTGOMERY =
-            Sodium.function("crypto_sign_ed25519_pk_to_curve25519");
-    private static final MemorySegment TIMES_POINT =
-            Sodium.function("crypto_scalarmult_ed25519_noclamp");
-    private static final MemorySegment TIMES_BASE =
-            Sodium.function("crypto_scalarmult_ed25519_base_noclamp");
+    private static final MemorySegment SIGN = Sodium.function("crypto_sign_detached");
+    private static final MemorySegment VERIFY = Sodium.function("crypto_sign_verify_detached");
+    private static final MemorySegment TO_MONTGOMERY = Sodium.function("crypto_sign_ed25519_pk_to_curve25519");
+    private static final MemorySegment TIMES_POINT = Sodium.function("crypto_scalarmult_ed25519_noclamp");
+    private static final MemorySegment TIMES_BASE = Sodium.function("crypto_scalarmult_ed25519_base_noclamp");
     private static final MemorySegment REDUCE = Sodium.function("crypto_core_ed25519_scalar_reduce");
-    private static final MemorySegment MULTIPLY =
-            Sodium.function("crypto_core_ed25519_scalar_mul");
-    private static final MemorySegment ADD =
-            Sodium.function("crypto_core_ed25519_scalar_add");
+    private static final MemorySegment MULTIPLY = Sodium.function("crypto_core_ed25519_scalar_mul");
+    private static final MemorySegment ADD = Sodium.function("crypto_core_ed25519_scalar_add");
 
     /** The subgroup's order less one, little-endian. */
     private static final String MINUS_ONE = "ecd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";

@@ -1,9 +1,6 @@
 package org.hollowmere.core.crypto;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 
 /** SHA-256, SHA-512 and HMAC-SHA-256, each of several parts joined. */

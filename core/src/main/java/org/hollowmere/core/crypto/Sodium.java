@@ -2,7 +2,6 @@ package org.hollowmere.core.crypto;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -39,7 +38,8 @@ final class Sodium {
 
     /** For calls that must not allocate. The handle takes a {@link #function} first, and returns its status. */
     static MethodHandle signature(MemoryLayout... parameters) {
-        return Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_INT, parameters), Linker.Option.critical(true));
+        return Linker.nativeLinker()
+                .downcallHandle(FunctionDescriptor.of(JAVA_INT, parameters), Linker.Option.critical(true));
     }
 
     /**
@@ -49,7 +49,13 @@ final class Sodium {
     static int call(MemorySegment function, Object... arguments) {
         assert arguments.length <= MAX_ARGUMENTS;
         try {
-            return (int) ANY.invokeExact(function, word(arguments, 0), word(arguments, 1), word(arguments, 2), word(arguments, 3), word(arguments, 4));
+            return (int) ANY.invokeExact(
+                    function,
+                    word(arguments, 0),
+                    word(arguments, 1),
+                    word(arguments, 2),
+                    word(arguments, 3),
+                    word(arguments, 4));
         } catch (Throwable cause) {
             throw broken(cause);
         }

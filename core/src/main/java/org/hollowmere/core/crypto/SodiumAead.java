@@ -1,6 +1,5 @@
 package org.hollowmere.core.crypto;
 
-import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -11,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import org.hollowmere.core.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of libsodium's two ciphers with a 12-byte nonce, without allocation. A pointer into the caller's array would take a
@@ -18,8 +18,10 @@ import org.hollowmere.core.wire.Bytes;
  * less than the cipher.
  */
 final class SodiumAead implements Aead {
-    private static final MethodHandle ENCRYPT = Sodium.signature(ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS);
-    private static final MethodHandle DECRYPT = Sodium.signature(ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
+    private static final MethodHandle ENCRYPT =
+            Sodium.signature(ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS);
+    private static final MethodHandle DECRYPT =
+            Sodium.signature(ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
     private static final MethodHandle XOR = Sodium.signature(ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_INT, ADDRESS);
     private static final MemorySegment CHACHA20 = Sodium.function("crypto_stream_chacha20_ietf_xor_ic");
 
@@ -59,8 +61,8 @@ final class SodiumAead implements Aead {
         MemorySegment body = text.load(buffer, offset + clear, length, TAG);
         prepare(secret, counter);
         try {
-            int _ = (int) ENCRYPT.invokeExact(encrypt,
-                    body, NONE, body, (long) length, data, (long) clear, NONE, nonce.segment, key.segment);
+            int _ = (int) ENCRYPT.invokeExact(
+                    encrypt, body, NONE, body, (long) length, data, (long) clear, NONE, nonce.segment, key.segment);
         } catch (Throwable cause) {
             throw Sodium.broken(cause);
         }
@@ -75,8 +77,17 @@ final class SodiumAead implements Aead {
         prepare(secret, counter);
         int status;
         try {
-            status = (int) DECRYPT.invokeExact(decrypt,
-                    body, NONE, NONE, body, (long) length + TAG, data, (long) clear, nonce.segment, key.segment);
+            status = (int) DECRYPT.invokeExact(
+                    decrypt,
+                    body,
+                    NONE,
+                    NONE,
+                    body,
+                    (long) length + TAG,
+                    data,
+                    (long) clear,
+                    nonce.segment,
+                    key.segment);
         } catch (Throwable cause) {
             throw Sodium.broken(cause);
         }
@@ -88,7 +99,8 @@ final class SodiumAead implements Aead {
         MemorySegment body = text.load(buffer, offset, length, 0);
         prepare(secret, counter);
         try {
-            int _ = (int) XOR.invokeExact(CHACHA20, body, body, (long) length, nonce.segment, FIRST_TEXT_BLOCK, key.segment);
+            int _ = (int)
+                    XOR.invokeExact(CHACHA20, body, body, (long) length, nonce.segment, FIRST_TEXT_BLOCK, key.segment);
         } catch (Throwable cause) {
             throw Sodium.broken(cause);
         }

@@ -1,11 +1,8 @@
 package org.hollowmere.core.crypto;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.foreign.MemorySegment;
-import static java.lang.foreign.ValueLayout.ADDRESS;
-
-import java.lang.invoke.MethodHandle;
 import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real cipher suite: libsodium, and the JDK for ML-KEM. The system property {@code hollowmere.libsodium} names the

@@ -1,8 +1,8 @@
 package org.hollowmere.core.link;
 
-import org.hollowmere.core.crypto.Aead;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Aead;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.wire.Bytes;
@@ -37,7 +37,8 @@ final class InitiatorHandshake {
         ZeroRttKey responderZeroRttKey = to.zeroRttKey();
         aes = crypto.linkAes();
         var payload = new WireWriter()
-                .u32((responderZeroRttKey == null ? 0 : stamp) | (aes == null ? 0 : Integer.toUnsignedLong(Packets.AES_OFFERED)))
+                .u32((responderZeroRttKey == null ? 0 : stamp)
+                        | (aes == null ? 0 : Integer.toUnsignedLong(Packets.AES_OFFERED)))
                 .u32(responderZeroRttKey == null ? 0 : ZeroRttReplayFilter.name(responderZeroRttKey));
         secret = Bytes.random(random, Crypto.KEY);
         Noise.Step step = Noise.start(crypto, responder).write(secret, responder, payload.toBytes());

@@ -1,9 +1,9 @@
 package org.hollowmere.core.link;
 
 import org.hollowmere.core.crypto.Aead;
-import org.jspecify.annotations.Nullable;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A link's sending and receiving keys. Each is replaced every two minutes by a one-way function of itself (a symmetric
@@ -48,7 +48,8 @@ final class PacketKeys {
     /** A late packet from the previous epoch fails to decrypt, and is recovered like any lost packet. */
     boolean open(Crypto crypto, long number, byte[] packet, int start, int length) {
         boolean odd = (packet[start] & Packets.ODD_EPOCH) != 0;
-        if (odd == receivingOdd) return cipher(crypto).open(receiving, number, packet, start, Packets.CLEAR_SIZE, length);
+        if (odd == receivingOdd)
+            return cipher(crypto).open(receiving, number, packet, start, Packets.CLEAR_SIZE, length);
         byte[] next = successor(crypto, receiving);
         if (!cipher(crypto).open(next, number, packet, start, Packets.CLEAR_SIZE, length)) return false;
         Noise.erase(receiving);

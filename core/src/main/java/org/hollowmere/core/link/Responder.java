@@ -1,8 +1,8 @@
 package org.hollowmere.core.link;
 
-import org.hollowmere.core.crypto.Aead;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Aead;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;

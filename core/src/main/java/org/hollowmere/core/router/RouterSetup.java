@@ -98,6 +98,8 @@ public record RouterSetup(
 
     public MemoryPlan memory() {
         return new MemoryPlan(
-                heapBytes, config.profile().isVisitor() && config.maxAddresses() == RouterConfig.SHARED_MEMORY, config.maxTunnels() == 0);
+                heapBytes,
+                config.profile().isVisitor() && config.maxAddresses() == RouterConfig.SHARED_MEMORY,
+                config.maxTunnels() == 0);
     }
 }

@@ -59,8 +59,10 @@ class AesLinkTest implements Aead {
             long number = network.random.nextLong();
             byte[] packet = Bytes.random(network.random, clear + length + Crypto.TAG);
             byte[] plain = Arrays.copyOf(packet, clear + length);
-            byte[] nonce = new WireWriter().u32(0).i64(Long.reverseBytes(number)).toBytes();
-            reference.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * Crypto.TAG, nonce));
+            byte[] nonce =
+                    new WireWriter().u32(0).i64(Long.reverseBytes(number)).toBytes();
+            reference.init(
+                    Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * Crypto.TAG, nonce));
             reference.updateAAD(plain, 0, clear);
 
             seal(key, number, packet, 0, clear, length);
@@ -90,7 +92,8 @@ class AesLinkTest implements Aead {
             node.crypto = (Crypto) Proxy.newProxyInstance(
                     Crypto.class.getClassLoader(),
                     new Class<?>[] {Crypto.class},
-                    (_, method, arguments) -> method.getName().equals("linkAes") ? this : method.invoke(relayCrypto, arguments));
+                    (_, method, arguments) ->
+                            method.getName().equals("linkAes") ? this : method.invoke(relayCrypto, arguments));
             node.restart();
         }
         return node;

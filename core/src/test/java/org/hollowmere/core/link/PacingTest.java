@@ -7,6 +7,7 @@ import static org.hollowmere.core.link.Link.Priority.EXPEDITED;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.env.MemoryPlan;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,21 @@ class PacingTest {
         assertThat(a.counter("bytes_sent") * 8 / 10_000).isBetween(930L, 960L);
         assertThat(a.uplink.overflows).isZero();
         assertThat(a.counter("link_resends")).isZero();
+    }
+
+    @Test
+    void onAFastLineNeighboursTakeTurnsInRuns() {
+        Node a = network.add(1_000_000);
+        Link first = a.connect(b);
+        Link second = a.connect(network.add());
+        network.log.clear();
+        Node.send(first, 0, 30, EXPEDITED);
+        Node.send(second, 0, 30, EXPEDITED);
+        network.run(1);
+        String order = network.sentBy(a).stream()
+                .map(packet -> packet.to().equals(b.endpoint) ? "b" : "c")
+                .collect(Collectors.joining());
+        assertThat(order).matches("b{10,12}c{10,12}b{10,12}c{10,12}b+c+");
     }
 
     /** A router that is short of CPU has few turns, and each is late. */

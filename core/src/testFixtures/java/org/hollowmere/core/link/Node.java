@@ -1,6 +1,5 @@
 package org.hollowmere.core.link;
 
-import org.hollowmere.core.crypto.Crypto;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Link.Priority;

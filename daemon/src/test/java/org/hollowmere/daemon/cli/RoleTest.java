@@ -18,6 +18,7 @@ import org.hollowmere.client.Client;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.config.FastRelay;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.fixture.FreePorts;
@@ -70,6 +71,15 @@ class RoleTest {
     void norDoesItStartWithOptionsThatNeedOne(String option) {
         assertRefused("--relay", option);
         assertThat(directory.hasRouterIdentity()).isFalse();
+    }
+
+    @Test
+    void aRelayThatWasNotToldItsLineGoesByWhatItLastCarried() throws Exception {
+        assertThat(FastRelay.isOne(settings("--relay"))).isFalse();
+        FastRelay.recordFastLine(directory);
+        assertThat(FastRelay.isOne(settings("--relay"))).isTrue();
+        assertThat(FastRelay.isOne(settings("--relay", "--up-kbit=8000"))).isFalse();
+        assertThat(FastRelay.isOne(settings("--testnet", "--up-kbit=1000000"))).isFalse();
     }
 
     @Test
