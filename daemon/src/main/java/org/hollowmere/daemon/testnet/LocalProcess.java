@@ -18,7 +18,7 @@ record LocalProcess(Path data) {
     }
 
     /** Starts it in a session of its own, where there is a way to, so that it outlives this terminal. */
-    void start(String subcommand, List<String> options) throws IOException {
+    ProcessHandle start(String subcommand, List<String> options) throws IOException {
         var command = new ArrayList<String>();
         if (Files.isExecutable(SETSID)) command.add(SETSID.toString());
         command.addAll(List.of(LocalRouter.launcher().toString(), subcommand, "--testnet", "--data", data.toString()));
@@ -36,6 +36,7 @@ record LocalProcess(Path data) {
             process.destroyForcibly();
             throw e;
         }
+        return process.toHandle();
     }
 
     /** Process ids are reused, so one counts only while its command line names this directory. */

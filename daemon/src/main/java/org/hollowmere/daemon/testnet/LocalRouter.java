@@ -49,7 +49,7 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         start(UP_KBIT, moreOptions);
     }
 
-    public void start(int upKbit, List<String> moreOptions) throws Problem {
+    public ProcessHandle start(int upKbit, List<String> moreOptions) throws Problem {
         if (process().isPresent()) {
             throw new Problem("Router " + index + " is running already.", "Nothing was changed.");
         }
@@ -64,7 +64,7 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
             command.addAll(List.of("--mail-host", mailHostKey().toString()));
         command.addAll(moreOptions);
         try {
-            new LocalProcess(data).start("router", command);
+            return new LocalProcess(data).start("router", command);
         } catch (IOException e) {
             throw Problem.cannot(
                     "start router " + index,

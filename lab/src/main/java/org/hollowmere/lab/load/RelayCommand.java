@@ -79,8 +79,7 @@ final class RelayCommand implements Callable<Integer> {
             village.writeBootstrap(scratch.resolve("bootstrap"));
             var router = new LocalRouter(0, scratch.resolve("relay"), PeerPool.freeAddress(), false);
             Seed identity = new DataDirectory(router.data()).routerIdentity();
-            router.start(UP_KBIT, List.of("--relay"));
-            ProcessHandle process = router.process().orElseThrow();
+            ProcessHandle process = router.start(UP_KBIT, List.of("--relay"));
             Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
             try {
                 while (process.isAlive() && !router.isReady()) Thread.sleep(200);
