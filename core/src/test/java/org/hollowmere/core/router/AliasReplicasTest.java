@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.LookupClient.Failure;
+import org.hollowmere.core.netdb.floodfill.Floodfill;
 import org.hollowmere.core.netdb.record.Alias;
+import org.hollowmere.core.netdb.record.Replication;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +54,44 @@ class AliasReplicasTest {
         readers.forEach(this::lookUp);
         network.run(25_000);
         assertThat(failures).doesNotContain(Failure.NOT_FOUND);
+    }
+
+    /** The cure for the first test once stored it everywhere every 10 s, which cost more than its lease set's renewals. */
+    @Test
+    void whileNothingFailsItNeedsNoReplyAndNoCellOfItsOwn() {
+        long withAlias = cellsForwardedIn(96_000);
+        owner.close();
+        network.relays.getFirst().host();
+        network.run(120_000);
+
+        assertThat(withAlias).isLessThanOrEqualTo(cellsForwardedIn(96_000) * 5 / 4);
+    }
+
+    @Test
+    void replicasThatRestartGetItBackBeforeTheyAreWarm() {
+        List<Machine> replicas = network.floodfills.stream()
+                .filter(AliasReplicasTest::holdsAnAlias)
+                .toList();
+        for (int restarts = 0; restarts < 4; restarts++) {
+            replicas.forEach(Machine::restart);
+            network.run(Floodfill.WARM_UP_MILLIS);
+            assertThat(replicas)
+                    .filteredOn(AliasReplicasTest::holdsAnAlias)
+                    .hasSizeGreaterThan(Replication.REPLICAS / 2);
+            network.run(29_000);
+        }
+    }
+
+    private long cellsForwardedIn(long millis) {
+        long before = cellsForwarded();
+        network.run(millis);
+        return cellsForwarded() - before;
+    }
+
+    private long cellsForwarded() {
+        return Stream.concat(network.floodfills.stream(), network.relays.stream())
+                .mapToLong(machine -> machine.router().status().counters().getOrDefault("cells_forwarded", 0L))
+                .sum();
     }
 
     private static boolean holdsAnAlias(Machine floodfill) {

@@ -10,6 +10,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.Alias;
 import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.tunnel.cell.Nack;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes and looks up aliases for one destination, through its own tunnels and with its own cache. */
@@ -57,6 +58,15 @@ public final class AliasClient implements Aliases {
                     .answers
                     .add(answer);
         }
+    }
+
+    /** See {@link Publisher.Listener#onRenewals}. */
+    public void onRenewals(int outboundTurn, boolean repeated) {
+        if (publisher != null) publisher.onRenewals(outboundTurn, repeated);
+    }
+
+    public void onNack(long target, Nack nack) {
+        if (publisher != null) publisher.onNack(target, nack);
     }
 
     public void close() {

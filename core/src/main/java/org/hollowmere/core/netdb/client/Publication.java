@@ -53,6 +53,8 @@ public final class Publication {
 
         void onSuperseded();
 
+        void onRenewals(int outboundTurn, boolean repeated);
+
         /** A replica has shown a record with our signature. Returns whether a higher version will be published. */
         boolean outranks(FreshnessSignature held);
     }
@@ -149,6 +151,7 @@ public final class Publication {
             replica.recordResent = replica.suspected && replica.sentVersion != newest.version() && unasked-- > 0;
             send(replica, record, askedForAck.contains(replica));
         }
+        listener.onRenewals(outboundTurn(), troubled);
         troubled = false;
     }
 
@@ -221,9 +224,9 @@ public final class Publication {
     }
 
     private void send(Replica replica, LeaseRecord current, boolean wantsAck) {
-        // Each half uses one outbound tunnel, so that its endpoint can reuse its links to those replicas.
-        TunnelRpcClient.TunnelPair pair = tunnelRpc.choosePair(
-                conflicts, troubled || replica.suspected ? turn : turn % 2, turn, replica.routerInfo);
+
+        TunnelRpcClient.TunnelPair pair =
+                tunnelRpc.choosePair(conflicts, replica.suspected ? turn : outboundTurn(), turn, replica.routerInfo);
         if (pair == null) {
             replica.suspected = true;
             return;
@@ -250,6 +253,11 @@ public final class Publication {
                 new TraceTag(TraceTag.Purpose.PUBLICATION, this, List.of(version), null));
         replica.sentAt = env.now();
         if (whole) replica.sentVersion = version;
+    }
+
+    /** Each half uses one outbound tunnel, so that its endpoint can reuse its links to those replicas. */
+    private int outboundTurn() {
+        return troubled ? turn : turn % 2;
     }
 
     private ReturnAddress awaitReply(Replica replica, TunnelRpcClient.TunnelPair pair, long version) {

@@ -68,6 +68,14 @@ public final class Publisher implements Publication.Listener {
 
         void onPublished(long version);
 
+        /**
+         * A round of renewals is leaving through the outbound tunnel whose turn that is. What is posted there now shares
+         * their cell.
+         *
+         * @param repeated whether the last round may have been lost
+         */
+        void onRenewals(int outboundTurn, boolean repeated);
+
         /** A floodfill claims to hold a version above ours. */
         void onSuperseded(long ownVersion);
     }
@@ -176,6 +184,11 @@ public final class Publisher implements Publication.Listener {
         if (version <= acknowledged) return;
         acknowledged = version;
         announce();
+    }
+
+    @Override
+    public void onRenewals(int outboundTurn, boolean repeated) {
+        listener.onRenewals(outboundTurn, repeated);
     }
 
     @Override

@@ -21,7 +21,8 @@ public sealed interface NetDbRequest {
         private static final int SIZE = 400;
     }
 
-    record StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) implements NetDbRequest {}
+    record StoreAlias(
+            AliasSlot slot, AliasSlot.Entry entry, @Nullable ReturnAddress replyTo) implements NetDbRequest {}
 
     record FindAlias(AliasSlot slot, ReturnAddress replyTo) implements NetDbRequest {}
 
@@ -42,7 +43,7 @@ public sealed interface NetDbRequest {
                 in.end(new StoreAlias(
                         new AliasSlot(in.bytes(Id.SIZE)),
                         new AliasSlot.Entry(in.bytes(Id.SIZE)),
-                        ReturnAddress.read(in)));
+                        in.flag() ? ReturnAddress.read(in) : null));
             case 5 -> in.end(new FindAlias(new AliasSlot(in.bytes(Id.SIZE)), ReturnAddress.read(in)));
             case 6 -> {
                 if (in.remaining() != FindRelays.SIZE - 1) throw new Malformed("a request for relays is padded");
@@ -64,7 +65,7 @@ public sealed interface NetDbRequest {
             case Lookup(BlindedKey key, long replica, ReturnAddress replyTo) ->
                 replyTo.write(out.u8(3).bytes(key.reveal()).i64(replica)).zeros(Lookup.SIZE - out.length());
             case StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) ->
-                replyTo.write(out.u8(4).bytes(slot.reveal()).bytes(entry.reveal()));
+                writeIfAny(replyTo, out.u8(4).bytes(slot.reveal()).bytes(entry.reveal()));
             case FindAlias(AliasSlot slot, ReturnAddress replyTo) ->
                 replyTo.write(out.u8(5).bytes(slot.reveal()));
             case FindRelays(ReturnAddress replyTo) -> replyTo.write(out.u8(6)).zeros(FindRelays.SIZE - out.length());
