@@ -68,14 +68,11 @@ class AliasReplicasTest {
     }
 
     @Test
-    void replicasThatRestartGetItBackBeforeTheyAreWarm() {
-        List<Machine> replicas = network.floodfills.stream()
-                .filter(AliasReplicasTest::holdsAnAlias)
-                .toList();
+    void whenAllWhoHoldItRestartMostReplicasHaveItBeforeTheyAreWarm() {
         for (int restarts = 0; restarts < 4; restarts++) {
-            replicas.forEach(Machine::restart);
+            network.floodfills.stream().filter(AliasReplicasTest::holdsAnAlias).forEach(Machine::restart);
             network.run(Floodfill.WARM_UP_MILLIS);
-            assertThat(replicas)
+            assertThat(network.floodfills)
                     .filteredOn(AliasReplicasTest::holdsAnAlias)
                     .hasSizeGreaterThan(Replication.REPLICAS / 2);
             network.run(29_000);

@@ -21,7 +21,9 @@ import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RequestEnvelope;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.netdb.record.ShortRenewals;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.PathConflicts;
 import org.hollowmere.core.tunnel.client.TraceTag;
@@ -67,10 +69,9 @@ public final class Publication {
         boolean suspected;
         boolean recordResent;
         long sentAt = Long.MIN_VALUE;
-        Tunnel.@Nullable Outbound envelopeTunnel;
 
         @Nullable
-        RequestEnvelope envelope;
+        ReplicaChannel channel;
 
         Replica(RouterInfo routerInfo) {
             this.routerInfo = routerInfo;
@@ -166,7 +167,7 @@ public final class Publication {
     void onNack(long target, Nack nack) {
         for (Replica replica : replicas) {
             if (replica.routerInfo.id().revealPrefix() != target) continue;
-            if (nack == Nack.UNKNOWN) resendRecord(replica);
+            if (nack == Nack.UNKNOWN) onUnknown(replica);
             else if (nack != Nack.STALLED) suspect(replica);
         }
     }
@@ -235,24 +236,54 @@ public final class Publication {
         long version = current.freshness().version();
         boolean whole = replica.sentVersion != version && (!replica.suspected || replica.recordResent);
         boolean wantsReply = wantsAck || replica.suspected || replica.ackedVersion != version;
-        ReturnAddress replyTo = wantsReply ? awaitReply(replica, pair, version) : null;
-        NetDbRequest request;
-        if (!whole) request = new NetDbRequest.Renew(current.freshness(), replyTo);
-        else if (replyTo == null || replica.ackedVersion < keyPartSince)
-            request = new NetDbRequest.Store(current, replyTo);
-        else request = new NetDbRequest.Update(current.freshness(), current.leasePart(), replyTo);
-        if (!pair.out().equals(replica.envelopeTunnel)) {
-            replica.envelopeTunnel = pair.out();
-            replica.envelope = tunnelRpc.envelopeFor(replica.routerInfo);
+        ReplicaChannel channel = channelTo(replica, pair.out());
+        if (channel == null) {
+            replica.suspected = true;
+            return;
         }
-        tunnelRpc.send(
+        FreshnessSignature freshness = current.freshness();
+        boolean isRoutine = !whole && !troubled && !replica.suspected && replica.ackedVersion == version;
+        Lease lease = wantsReply ? pair.in().lease() : null;
+        List<byte[]> datagrams;
+        ReturnAddress replyTo;
+        if (channel.onSending(freshness.madeAt(), isRoutine && (lease == null || ShortRenewals.mayName(lease)))) {
+            replyTo =
+                    lease == null ? null : channel.shortRenewals.returnAddress(env.crypto(), lease, freshness.madeAt());
+            datagrams = List.of(channel.shortRenewals.seal(env.crypto(), freshness, lease));
+        } else {
+            replyTo = lease == null ? null : new ReturnAddress(lease, env.randomKey());
+            NetDbRequest request =
+                    whole ? storeAt(replica, current, replyTo) : new NetDbRequest.Renew(freshness, replyTo);
+            datagrams = channel.envelope.seal(request.toBytes());
+        }
+        if (replyTo != null) awaitReply(replica, pair, replyTo, version);
+        tunnelRpc.post(
                 pair,
                 replica.routerInfo,
-                replica.envelope,
-                request,
+                datagrams,
                 new TraceTag(TraceTag.Purpose.PUBLICATION, this, List.of(version), null));
         replica.sentAt = env.now();
         if (whole) replica.sentVersion = version;
+    }
+
+    private NetDbRequest storeAt(Replica replica, LeaseRecord current, @Nullable ReturnAddress replyTo) {
+        return replyTo == null || replica.ackedVersion < keyPartSince
+                ? new NetDbRequest.Store(current, replyTo)
+                : new NetDbRequest.Update(current.freshness(), current.leasePart(), replyTo);
+    }
+
+    /** Null if the floodfill's key is invalid. */
+    private @Nullable ReplicaChannel channelTo(Replica replica, Tunnel.Outbound tunnel) {
+        if (replica.channel == null || !replica.channel.tunnel.equals(tunnel)) {
+            RequestEnvelope envelope = tunnelRpc.envelopeFor(replica.routerInfo);
+            replica.channel = envelope == null ? null : new ReplicaChannel(tunnel, envelope);
+        }
+        return replica.channel;
+    }
+
+    private void onUnknown(Replica replica) {
+        if (record != null && replica.channel != null && replica.channel.onUnknown()) send(replica, record, true);
+        else resendRecord(replica);
     }
 
     /** Each half uses one outbound tunnel, so that its endpoint can reuse its links to those replicas. */
@@ -260,7 +291,7 @@ public final class Publication {
         return troubled ? turn : turn % 2;
     }
 
-    private ReturnAddress awaitReply(Replica replica, TunnelRpcClient.TunnelPair pair, long version) {
+    private void awaitReply(Replica replica, TunnelRpcClient.TunnelPair pair, ReturnAddress replyTo, long version) {
         long sentAt = env.now();
         int round = turn;
         long margin = Math.min(MARGINS * tunnelRpc.marginMillis(pair), MAX_MARGIN_MILLIS);
@@ -269,7 +300,7 @@ public final class Publication {
             pair.suspect();
             onTimeout(replica, round);
         });
-        return tunnelRpc.awaitReply(pair, reply -> {
+        tunnelRpc.awaitReply(pair, replyTo, reply -> {
             timeout.cancel();
             replica.answeredAt = env.now();
             answeredTurn = Math.max(answeredTurn, round);

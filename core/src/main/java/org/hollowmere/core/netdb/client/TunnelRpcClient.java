@@ -215,30 +215,35 @@ public final class TunnelRpcClient {
 
     ReturnAddress awaitReply(TunnelPair pair, Consumer<NetDbReply> listener) {
         var address = new ReturnAddress(pair.in.lease(), env.randomKey());
+        awaitReply(pair, address, listener);
+        return address;
+    }
+
+    void awaitReply(TunnelPair pair, ReturnAddress address, Consumer<NetDbReply> listener) {
         long expectedAt = env.now() + pair.expectedMillis();
         awaited.put(
                 address.name(env.crypto()),
                 new Awaited(address, new Parts(Parts.MAX_FOR_A_RECORD), expectedAt, listener));
-        return address;
     }
 
     /** Sends a request under a new ephemeral key, so that it is not linkable to any other. */
     void send(TunnelPair pair, RouterInfo floodfill, NetDbRequest request, TraceTag traceTag) {
-        send(pair, floodfill, envelopeFor(floodfill), request, traceTag);
+        RequestEnvelope envelope = envelopeFor(floodfill);
+        if (envelope == null) return;
+        List<byte[]> parts = envelope.seal(request.toBytes());
+        if (request instanceof NetDbRequest.Lookup || request instanceof NetDbRequest.FindAlias)
+            post(pair, floodfill.contact(), parts, traceTag);
+        else post(pair, floodfill, parts, traceTag);
     }
 
-    void send(
-            TunnelPair pair,
-            RouterInfo floodfill,
-            @Nullable RequestEnvelope envelope,
-            NetDbRequest request,
-            TraceTag traceTag) {
-        if (envelope == null) return;
+    /** Only lookups need 0-RTT, and the key for it would take room in the cell. */
+    void post(TunnelPair pair, RouterInfo floodfill, List<byte[]> datagrams, TraceTag traceTag) {
+        post(pair, floodfill.contact().withoutZeroRttKey(), datagrams, traceTag);
+    }
+
+    private void post(TunnelPair pair, Contact to, List<byte[]> datagrams, TraceTag traceTag) {
         for (Contact shown : pair.floodfills) pair.conflicts.add(pair.out, shown, env.now());
-        // Only lookups need 0-RTT. Without the 0-RTT key in the contact, four renewals fit one cell.
-        boolean lookup = request instanceof NetDbRequest.Lookup || request instanceof NetDbRequest.FindAlias;
-        Contact to = lookup ? floodfill.contact() : floodfill.contact().withoutZeroRttKey();
-        for (byte[] part : envelope.seal(request.toBytes())) pair.out.post(to, part, traceTag);
+        for (byte[] datagram : datagrams) pair.out.post(to, datagram, traceTag);
     }
 
     /** Null if the floodfill's key is invalid. It is then treated like one that does not answer. */

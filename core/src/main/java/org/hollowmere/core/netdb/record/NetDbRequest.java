@@ -54,6 +54,16 @@ public sealed interface NetDbRequest {
         };
     }
 
+    /** The key of the lease record that it stores or renews, if it does. */
+    default @Nullable BlindedKey published() {
+        return switch (this) {
+            case Store store -> store.record.freshness().key();
+            case Renew renew -> renew.freshness.key();
+            case Update update -> update.freshness.key();
+            default -> null;
+        };
+    }
+
     default byte[] toBytes() {
         var out = new WireWriter();
         switch (this) {

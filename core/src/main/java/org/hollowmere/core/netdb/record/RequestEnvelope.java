@@ -27,7 +27,7 @@ public final class RequestEnvelope {
 
     /** Encrypts a request and splits it into datagrams. Their random name is also the nonce. */
     public List<byte[]> seal(byte[] request) {
-        long name = env.random().nextLong();
+        long name = env.random().nextLong() & Long.MAX_VALUE;
         byte[] envelope = new WireWriter(Crypto.KEY + request.length + Crypto.TAG)
                 .bytes(ephemeral)
                 .bytes(request)
@@ -35,6 +35,11 @@ public final class RequestEnvelope {
                 .toBytes();
         env.crypto().seal(key, name, envelope, 0, Crypto.KEY, request.length);
         return Parts.split(name, envelope);
+    }
+
+    /** A floodfill takes these for a while after it has stored a record that came in this envelope. */
+    public ShortRenewals shortRenewals() {
+        return new ShortRenewals(env.crypto(), key);
     }
 
     public static byte[] key(Crypto crypto, byte[] ownSecret, byte[] otherPublic) throws Malformed {

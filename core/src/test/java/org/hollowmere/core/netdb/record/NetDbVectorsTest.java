@@ -46,6 +46,7 @@ class NetDbVectorsTest {
         denials(record.freshness().key());
         aliases();
         inTransit(record);
+        shortRenewals(record.freshness());
         replicaFrames(record.freshness());
         vectors.assertPublished();
     }
@@ -138,13 +139,24 @@ class NetDbVectorsTest {
         vectors.section("The lookup in its envelope, and the sealed reply with the record, as datagrams.");
         var lookup = new NetDbRequest.Lookup(record.freshness().key(), position, replyTo);
         vectors.willDraw("envelope e secret", Crypto.KEY);
-        long name = Bytes.i64(vectors.willDraw("envelope name", Long.BYTES), 0);
+        long name = Bytes.i64(vectors.willDraw("envelope name", Long.BYTES), 0) & Long.MAX_VALUE;
         byte[] envelope = join("lookup", name, new RequestEnvelope(env, floodfillContact.id()).seal(lookup.toBytes()));
         assertSameFields(new RequestDecryptor(env, floodfill, 1).open(name, envelope), lookup);
 
         var found = new NetDbReply.Found(record);
         vectors.willDraw("reply nonce", Long.BYTES);
         assertSameFields(replyTo.open(crypto, join("reply", replyTo.name(crypto), replyTo.seal(env, found))), found);
+    }
+
+    private void shortRenewals(FreshnessSignature freshness) throws Malformed {
+        vectors.section("The renewal in its short form, after an envelope with this key.");
+        var renewals = new ShortRenewals(crypto, vectors.input("envelope key", Crypto.KEY));
+        vectors.hex("short renewal without lease", renewals.seal(crypto, freshness, null));
+        var in = new WireReader(vectors.hex("short renewal", renewals.seal(crypto, freshness, lease)));
+        ReturnAddress derived = renewals.returnAddress(crypto, new Lease(lease.gateway(), lease.id(), 0), now);
+        vectors.hex("short renewal reply key", derived.key());
+        var held = new FreshnessSignature(freshness.key(), freshness.version(), now - 16_000, new byte[0]);
+        assertSameFields(renewals.open(crypto, in.i64(), in.rest(), held), new NetDbRequest.Renew(freshness, derived));
     }
 
     private void replicaFrames(FreshnessSignature freshness) {
