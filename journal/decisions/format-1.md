@@ -32,3 +32,6 @@ The guess was that format 1 differed only in a version byte. That is so of `557c
 
 A desk is converted at its first unlock, in one transaction with its version. `FormatOneTest` runs on whole newsrooms that both commits made, and copies the desk at every step of that.
 Two tests used version 1 as their example of a version that is refused, and now use a later one.
+
+On real processes, each old commit ran 14 relays, a mailbox, two hosts and two desks, and all were killed. After the changelog's steps both desks had the thread with the tip that nobody had fetched, and its 3 MB file,
+the source read the reply, and the backup opened. That was run once for each commit.
