@@ -6,31 +6,17 @@ Written by `scripts/journal-index`.
 
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
-- [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
-- [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
-- [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [In a surge, a mailbox with hosts is read too slowly, and says that its hosts are away](hosted-mailbox-in-a-surge.md)
-- [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
-- [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
-- [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
-- [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
-- [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
-- [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
-- [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
 - [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
-- [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
-- [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
-- [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
-- [Streams that began during an outage of the floodfills time out, while newer ones pass](streams-wait-while-newer-pass.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
+- [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
 
 ## No fix is possible
@@ -122,6 +108,7 @@ Written by `scripts/journal-index`.
 - [Datagrams did not arrive in order](datagram-order.md)
 - [Datagrams did not reach a restarted destination for 52 s](datagrams-miss-a-restarted-peer.md)
 - [A renewal under a date far ahead hid stored mail from its source](date-ahead-forgets-retention.md)
+- [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
 - [A source who deleted replies had a new tip shown before an older reply](deleted-replies-disorder-tips.md)
@@ -149,6 +136,7 @@ Written by `scripts/journal-index`.
 - [Two routers with the same keys could forget each other](duplicate-keys-tie.md)
 - [A host whose key ran on two machines lost confirmed tips, and no desk was warned](duplicated-host-loses-tips.md)
 - [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](duplicated-host-noticed-late.md)
+- [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
 - [A desk restored from a backup made before its first check was not warned of lost mail](early-backup-hides-loss.md)
 - [A network time in 1970 put a floodfill into an endless loop](early-time-loop.md)
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
@@ -175,6 +163,7 @@ Written by `scripts/journal-index`.
 - [A tip with files and one receipt was shown twice after another upload had failed](failed-upload-doubles-a-tip.md)
 - [Sources were told untrue things about what the hosts had](false-absence.md)
 - [`not_found` for an address that was online](false-not-found.md)
+- [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [A page said "Sent" for a message that was not sent, and lost a reply's text](false-sent.md)
 - [A desk was warned of a loss after disks and hosts were replaced one at a time](false-warning-after-new-host.md)
 - [A desk is warned of a loss when one host is replaced and one then gets a new disk](false-warning-after-removal-and-new-disk.md)
@@ -227,8 +216,11 @@ Written by `scripts/journal-index`.
 - [A host whose key had left the administrator's folder lost its number to the next](host-number-used-again.md)
 - [A full host never caught up, and one that could not erase froze its warnings](host-upkeep.md)
 - [A newsroom's host was a relay and a floodfill, so sources dialled it](host-was-a-floodfill.md)
+- [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
+- [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
 - [Idle streams kept newcomers out, and filled the heap](idle-streams.md)
+- [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [Imported keys that were lost before their first use were silently replaced](imported-key-lost-unnoticed.md)
 - [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)
 - [Interrupting one thread closed the Java client for all](interrupt-closes-client.md)
@@ -247,6 +239,7 @@ Written by `scripts/journal-index`.
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
 - [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
+- [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
 - [Under a lasting overload, messages timed out and were not refused](lasting-overload.md)
 - [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
 - [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
@@ -270,6 +263,7 @@ Written by `scripts/journal-index`.
 - [A stream with much to send timed out while new ones got through](long-message-lags-new-streams.md)
 - [Shorter messages could keep a long one waiting until it was refused](long-message-passed-for-ever.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
+- [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
 - [A peer could use up a destination's lookups](lookups-used-up.md)
 - [A desk is not warned when a tip is lost that a removed host had confirmed unawares](loss-beside-a-removed-host.md)
 - [A disk that was lost between two receipts could lose a tip with no warning](loss-between-receipts.md)
@@ -303,6 +297,7 @@ Written by `scripts/journal-index`.
 - [The steps for a host's new machine gave up the last copy](new-machine-gives-up-last-copy.md)
 - [Programs that could no longer talk to each other had the same version](new-messages-old-version.md)
 - [A short message timed out while newer streams to the same peer passed it](new-streams-starve-older.md)
+- [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
 - [A newcomer's desk ended the daily notice for tips that it could not open](newcomer-silences-the-notice.md)
 - [A journalist who joined in the middle of a thread was told that the hosts had erased it](newcomer-told-thread-is-erased.md)
 - [One address could push newcomers out of a full table of links](newcomers-evicted-first.md)
@@ -311,11 +306,13 @@ Written by `scripts/journal-index`.
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
+- [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
 - [An old spare folder that shortens the retention could hide mail early](old-spare-shortens-retention.md)
 - [Newsroom files of an older version were called damaged](older-files-called-damaged.md)
 - [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
 - [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
+- [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
 - [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
@@ -382,6 +379,7 @@ Written by `scripts/journal-index`.
 - [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
 - [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
 - [A tip that was sent again after a kill did not become the last word](resumed-tip-not-last-word.md)
+- [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
 - [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
 - [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
@@ -399,6 +397,7 @@ Written by `scripts/journal-index`.
 - [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
 - [A second browser or profile made an upload fail](second-browser-fails-upload.md)
 - [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
+- [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [A second tab made an upload fail](second-tab-fails-upload.md)
 - [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
 - [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](send-outlasts-its-limit.md)
@@ -451,6 +450,7 @@ Written by `scripts/journal-index`.
 - [A router that was stopping blamed the site](stopping-blames-site.md)
 - [Floodfills told any stranger the address of each router that started](strangers-as-diallers.md)
 - [A message timed out although three later ones got through](stream-misses-last-route.md)
+- [Streams that began during an outage of the floodfills time out, while newer ones pass](streams-wait-while-newer-pass.md)
 - [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
 - [Three applications that do not read keep long messages from the others](stuck-readers-block-long-messages.md)
 - [A stream stayed stuck for 52 s after many relays died](stuck-stream.md)
@@ -474,6 +474,7 @@ Written by `scripts/journal-index`.
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)
 - [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
 - [`desk read` overwrote the only copy of a source's earlier messages](transcript-overwritten.md)
+- [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
 - [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
 - [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)

@@ -86,6 +86,7 @@ Written by `scripts/journal-index`.
 - [A surge beside conversations](surge.md)
 - [A whole network that is suspended](suspended-machine.md)
 - [The job, the target and the first choices](the-job.md)
+- [The tail in outages](the-tail-in-outages.md)
 - [A budget of builds for the whole router](tunnel-build-budget.md)
 - [Cells that carry no mark, and tunnels that are known to work](tunnel-cells.md)
 - [A hop is known by its subnet, not only by its identity](tunnel-one-operator.md)
@@ -94,3 +95,4 @@ Written by `scripts/journal-index`.
 - [Starting up among relays that drop](tunnel-silent-guards.md)
 - [Finding out what the uplink carries](uplink-capacity.md)
 - [When a popular destination dies](vanished-destinations.md)
+- [Writing to one host](writing-to-one-host.md)

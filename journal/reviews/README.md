@@ -10,6 +10,8 @@ Written by `scripts/journal-index`.
 - [The daemon's tests that changed after `557cbaf4`](changed-tests-daemon.md)
 - [Tests that changed with the safer defaults](changed-tests-defaults.md)
 - [The desk's changed tests, checked by a second reader](changed-tests-desk.md)
+- [Tests that changed with colleagues' erasures, and with writing to one host](changed-tests-erasure-and-one-host.md)
+- [Tests changed with the cures for hosted mailboxes](changed-tests-hosted-mail.md)
 - [Changed tests of hosts and sources, checked by someone else](changed-tests-hosts.md)
 - [The tests that changed after `1e7b7c09`](changed-tests-last.md)
 - [Tests that changed when mailboxes moved to the store](changed-tests-mailboxes.md)
@@ -28,6 +30,7 @@ Written by `scripts/journal-index`.
 - [Tests changed with the bridges' recovery and the routers' upkeep](changed-tests-upkeep.md)
 - [Every change until `179b17f6`](changes-until-179b17f6.md)
 - [Does each rule of congestion control have a test?](congestion-rules-tested.md)
+- [The tests of the pages, defaults and input fail without their cures](cures-taken-out.md)
 - [A first reader](first-reader.md)
 - [Tests that could fail now and then](flaky-tests.md)
 - [Another attempt to silence a router from one machine](floods-second-attempt.md)
