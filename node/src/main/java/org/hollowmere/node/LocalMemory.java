@@ -1,13 +1,17 @@
 package org.hollowmere.node;
 
 import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.stream.memory.StreamMemory;
 
 /** Divides the share of the heap that is for local applications, however many of them there are. */
-public record LocalMemory(long bytes) {
+public record LocalMemory(long bytes, long forWindows, long onLoan) {
     public static final LocalMemory SHIPPED = of(MemoryPlan.SHIPPED.heapBytes());
 
     public static LocalMemory of(long heapBytes) {
-        return new LocalMemory(new MemoryPlan(heapBytes, false).bytes(MemoryPlan.Use.CONNECTIONS));
+        var plan = new MemoryPlan(heapBytes, false);
+        long onLoan = StreamMemory.loanBytes(plan);
+        return new LocalMemory(
+                plan.bytes(MemoryPlan.Use.CONNECTIONS), plan.bytes(MemoryPlan.Use.TRANSFERS) - onLoan, onLoan);
     }
 
     /** For requests that are long, while they are being read. */
@@ -24,12 +28,12 @@ public record LocalMemory(long bytes) {
         return bytes / 32 * 9;
     }
 
-    /** For messages, replies and events on their way to an application or to a mailbox's disk. */
+    /** For messages, replies and events on their way to an application or to a mailbox's disk. A message on loan brings its memory with it. */
     public long arrivals() {
-        return bytes / 32 * 8;
+        return bytes / 32 * 8 + onLoan;
     }
 
     public long byteStreamWindows() {
-        return bytes / 32 * 11;
+        return bytes / 32 * 11 + forWindows;
     }
 }

@@ -5,15 +5,15 @@ package org.hollowmere.core.env;
  * refuses new work when that is spent. The shares are fixed, so no flood can take the memory of another use, and what
  * they leave is the collector's.
  *
- * <p>Only a popular address needs more than the {@link #BASE} heap. So what the {@link #SHIPPED} one has beyond that is for
- * crowds alone, and a flood of anything else makes a router no larger. A yet larger heap enlarges every share.
+ * <p>Only a popular address or a fast transfer needs more than the {@link #BASE} heap. So what the {@link #SHIPPED} one has
+ * beyond that is for those alone, and a flood of anything else makes a router no larger. A yet larger heap enlarges every share.
  *
  * @param client whether the router only dials out, and so needs nothing for other routers' tunnels and records
  * @param onlyRelays whether it can have no destination, so that the crowds' part is for tunnels and their links instead
  */
 public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
     /** For the largest heap that {@code daemon/jvm/router.options} allows. Simulated routers have this plan too. */
-    public static final MemoryPlan SHIPPED = new MemoryPlan(1L << 30, false);
+    public static final MemoryPlan SHIPPED = new MemoryPlan(1120L << 20, false);
 
     /** For the smallest heap in which every use but those of a crowd has all that it has in the shipped one. */
     public static final MemoryPlan BASE = new MemoryPlan(448L << 20, false);
@@ -37,7 +37,11 @@ public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
         /** The messages that all destinations are sending or receiving. */
         MESSAGES(86, 330),
         /** The buffers of local applications' connections. */
-        CONNECTIONS(171, 171);
+        CONNECTIONS(171, 171),
+        /** The wider windows of fast streams, and of their byte streams. The base heap has none. */
+        TRANSFERS(0, 0),
+        /** Likewise for the wide tunnels that it relays. */
+        WIDE_TUNNELS(0, 0);
 
         private final int share;
         private final int clientShare;
@@ -49,17 +53,20 @@ public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
 
         private int shareForRelaying() {
             return switch (this) {
-                case TUNNELS -> 500;
-                case LINKS -> 200;
-                case FRAMES -> 100;
+                case TUNNELS -> 429;
+                case WIDE_TUNNELS -> 113;
+                case LINKS -> 172;
+                case FRAMES -> 86;
                 default -> 0;
             };
         }
 
         private int shareForCrowds() {
             return switch (this) {
-                case STREAMS -> 700;
-                case HANDSHAKES -> 100;
+                case STREAMS -> 600;
+                case WIDE_TUNNELS -> 44;
+                case TRANSFERS -> 70;
+                case HANDSHAKES -> 86;
                 default -> 0;
             };
         }

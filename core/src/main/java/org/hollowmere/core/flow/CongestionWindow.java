@@ -44,14 +44,30 @@ public final class CongestionWindow {
     /** Until a round trip has been measured. */
     private static final int USUAL_ROUND_TRIP_MILLIS = 800;
 
+    /** On two routes, about half of what a round trip holds at 100 Mbit/s. */
+    private static final int WIDE_FIRST_SIZE = 2 << 20;
+
+    /** A burst at the speed of a wide line leaves such a queue for a moment, though the path has room. */
+    private static final long WIDE_BURST_MILLIS = 100;
+
     /**
      * How a kind of window behaves.
      *
      * @param allowance the bytes that it may keep in a queue of one second. In one half as long it may keep four times as many
      * @param recoveryMillis the time in which it doubles without being used or reported, up to its first size
      * @param leastPerSecond the bytes that may be sent whatever is reported
+     * @param wide whether it ignores short queues, and recovers within a round trip
      */
-    public record Terms(int firstSize, int allowance, long recoveryMillis, double leastPerSecond) {}
+    public record Terms(int firstSize, int allowance, long recoveryMillis, double leastPerSecond, boolean wide) {
+        public Terms(int firstSize, int allowance, long recoveryMillis, double leastPerSecond) {
+            this(firstSize, allowance, recoveryMillis, leastPerSecond, false);
+        }
+
+        /** The same for a path whose relays all have wide lines. */
+        public Terms widened() {
+            return new Terms(WIDE_FIRST_SIZE, allowance, recoveryMillis, leastPerSecond, true);
+        }
+    }
 
     /** What was sent at one time. It counts until it is acknowledged, is given up, or has been away too long. */
     public final class Flight {
@@ -144,6 +160,7 @@ public final class CongestionWindow {
      * that of the tunnel alone.
      */
     public void onQueue(long reportedMillis, long tunnelMillis) {
+        if (terms.wide && reportedMillis <= WIDE_BURST_MILLIS) return;
         expire();
         // A tunnel that was built among queues has never been timed without them.
         long idle = Math.min(tunnelMillis, USUAL_ROUND_TRIP_MILLIS / 2);
@@ -220,7 +237,9 @@ public final class CongestionWindow {
         recover();
         if (timers.now() >= roundEndsAt) {
             roundEndsAt = timers.now() + (long) roundTripMillis();
-            beforeReports = Math.min(size, Math.max((double) inFlight, least));
+            beforeReports = Math.min(
+                    size,
+                    Math.max((double) inFlight, terms.wide ? Math.max(least, Math.min(size, terms.firstSize)) : least));
         }
         return beforeReports;
     }
@@ -232,6 +251,8 @@ public final class CongestionWindow {
                 + (long) Math.clamp(
                         QUIET_ROUND_TRIPS * roundTripMillis(), (double) QUIET_AFTER_MILLIS, 3.0 * QUIET_AFTER_MILLIS);
         recoveredAt = quietAt;
+        // With so much in flight, a lasting queue is reported several times in each round trip.
+        if (terms.wide && size >= terms.firstSize / 16.0) quietAt = timers.now() + (long) roundTripMillis();
     }
 
     private void recover() {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys and counters of one stream. Each direction's key is advanced by a hash ratchet, like QUIC's key update. */
 public final class GarlicSession {
-    /** Large, because route delays differ by seconds and a bulk transfer sends about 1,000 datagrams a second. */
-    public static final int REPLAY_WINDOW = 4096;
+    /** As many as one ACK can report. A transfer at 100 Mbit/s sends them in 0.7 s, and routes may differ by that. */
+    public static final int REPLAY_WINDOW = 7168;
 
     /** The most bytes of cloves in one datagram. */
     public static final int ROOM = CellFormat.MAX_DATAGRAM - Envelope.HEADER - Crypto.TAG;

@@ -60,6 +60,11 @@ final class LinkWindow {
         return priority == Priority.EXPEDITED ? size : size - size / 4;
     }
 
+    /** For best-effort packets. As in Quick-Start (RFC 4782), a path that is known to be wide need not start slowly. */
+    void openTo(int packets) {
+        if (slowStart) size = Math.clamp(4L * packets * PACKET / 3, size, MAX);
+    }
+
     void onSent(int inFlight) {
         maxInFlight = Math.max(maxInFlight, inFlight);
     }

@@ -30,6 +30,11 @@ public interface Stream {
      */
     long bytesAcknowledged();
 
+    /** How much of our messages without an outcome is in memory that was lent for speed, and that no other stream needs. */
+    default int borrowedBytes() {
+        return 0;
+    }
+
     /** Reports that the application has every message up to and including {@code seq}. Only this produces a receipt. */
     void ack(long seq);
 

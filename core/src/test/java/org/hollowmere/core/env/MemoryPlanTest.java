@@ -28,13 +28,13 @@ class MemoryPlanTest {
     @Test
     void theShippedPlanIsForTheShippedHeap() throws IOException {
         assertThat(Files.readAllLines(Path.of("../daemon/jvm/router.options")))
-                .contains("-XX:ErgoHeapSizeLimit=" + (PLAN.heapBytes() >> 30) + "g");
+                .contains("-XX:ErgoHeapSizeLimit=" + (PLAN.heapBytes() >> 20) + "m");
     }
 
     @Test
     void onlyACrowdCanUseMoreThanTheBaseHeap() {
         assertThat(Arrays.stream(Use.values()).filter(use -> PLAN.bytes(use) != MemoryPlan.BASE.bytes(use)))
-                .containsExactly(Use.HANDSHAKES, Use.STREAMS);
+                .containsExactly(Use.HANDSHAKES, Use.STREAMS, Use.TRANSFERS, Use.WIDE_TUNNELS);
     }
 
     @ParameterizedTest

@@ -80,6 +80,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     /** The shortest message for which the application awaits room. */
     private int roomWanted = NO_ROOM_WANTED;
 
+    private boolean bufferWasFull;
     private Receipt deliveredAs = Receipt.ACKNOWLEDGED;
     private boolean closing;
     private boolean ended;
@@ -91,7 +92,12 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         this.env = context.env();
         this.peer = peer;
         MemoryBudget<Occupant> sending = context.sendBudget().memory();
-        this.sendBuffer = new SendBuffer(env, sending, sending.holding(peer, this), accepted);
+        this.sendBuffer = new SendBuffer(
+                env,
+                sending,
+                sending.holding(peer, this),
+                context.receiveBudget().loans(),
+                accepted);
         this.receiveBuffer = new ReceiveBuffer(context.receiveBudget(), peer, () -> abort(Reason.PEER_FULL));
         this.lookups = new LookupPacer(env, context.resolver(), context.scheduler());
         this.admission = context.admission().open(peer, accepted, this::offerRoom, () -> abort(Reason.NO_CAPACITY));
@@ -123,8 +129,11 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         boolean ownRoom = sendBuffer.hasRoom()
                 && (streamSender == null || !streamSender.awaitsAdmission())
                 && admission.admits(dataBytes);
-        if (ownRoom && context.sendBudget().memory().hasRoom(sendLimit())) return true;
+        if (ownRoom
+                && (sendBuffer.mayBorrow(dataBytes)
+                        || context.sendBudget().memory().hasRoom(sendLimit()))) return true;
         roomWanted = Math.min(roomWanted, dataBytes);
+        bufferWasFull = !sendBuffer.hasRoom();
         if (ownRoom) {
             context.sendBudget().await(this);
             context.scheduler().onHeldBack(Bottleneck.MEMORY);
@@ -153,8 +162,13 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     }
 
     @Override
+    public int borrowedBytes() {
+        return sendBuffer.borrowedBytes();
+    }
+
+    @Override
     public void ack(long seq) {
-        if (ended || streamSender == null || !receiveBuffer.acknowledge(seq)) return;
+        if (ended || streamSender == null || !receiveBuffer.acknowledge(seq, env.now())) return;
         streamSender.oweReceipt();
         wake();
     }
@@ -192,6 +206,11 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         if (ended) return;
         countBacklog();
         timer.noLaterThan(nextTimeout());
+        // Sending makes room too, and the first acknowledgement is a round trip away.
+        if (bufferWasFull && sendBuffer.hasRoom()) {
+            bufferWasFull = false;
+            wake();
+        }
     }
 
     @Override
@@ -359,6 +378,8 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
             Fate next = receiveBuffer.add(fragment, env.now());
             if (fate != Fate.NO_ROOM && next != Fate.KNOWN) fate = next;
         }
+        if (receiveBuffer.isTransfer(env.now()) && cloves.fillsACell())
+            env.tunnels().onTransferCell(true);
         End last = cloves.end();
         long before = sendBuffer.delivered();
         sendBuffer.onReceipts(

@@ -36,6 +36,7 @@ public final class ReceiveBudget {
 
     private final MemoryBudget<Reassembly> memory;
     private final OverflowMemory overflow;
+    private final Loans loans;
     private final RateMeter finished = new RateMeter(10_000);
     private final RateMeter unusedReservations = new RateMeter(10_000);
 
@@ -47,6 +48,12 @@ public final class ReceiveBudget {
     public ReceiveBudget(StreamMemory shared) {
         this.memory = new MemoryBudget<>(shared.receiving);
         this.overflow = new OverflowMemory(shared.overflow);
+        this.loans = new Loans(shared.loans);
+    }
+
+    /** The destination's outgoing messages borrow from them too. */
+    public Loans loans() {
+        return loans;
     }
 
     /**

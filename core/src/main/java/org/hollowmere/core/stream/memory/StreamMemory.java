@@ -24,6 +24,7 @@ public final class StreamMemory {
     public final FairPool<Reassembly> receiving;
     public final FairPool<OverflowMemory> overflow;
     public final SharedBuffer handshakes;
+    final SharedBuffer loans;
 
     public StreamMemory(Timers timers, MemoryPlan plan) {
         this(
@@ -31,11 +32,12 @@ public final class StreamMemory {
                 plan.bytes(MemoryPlan.Use.STREAMS),
                 plan.bytes(MemoryPlan.Use.MESSAGES),
                 plan.bytes(MemoryPlan.Use.HANDSHAKES),
+                loanBytes(plan),
                 UNDER_HALF);
     }
 
     /** One kind of a destination's streams may take the fraction {@code share} of the {@code state}. */
-    StreamMemory(Timers timers, long state, long messages, long handshakes, double share) {
+    StreamMemory(Timers timers, long state, long messages, long handshakes, long loans, double share) {
         this.open = new FairPool<>(timers::now, state - state / 16, share);
         this.overdrafts = new SharedBuffer(open.capacity());
         this.lingering = new FairPool<>(timers::now, state / 16, share);
@@ -44,5 +46,11 @@ public final class StreamMemory {
         this.sending = new FairPool<>(timers, (messages - overflow.capacity()) / 2);
         this.receiving = new FairPool<>(timers, (messages - overflow.capacity()) / 2);
         this.handshakes = new SharedBuffer(handshakes);
+        this.loans = new SharedBuffer(loans);
+    }
+
+    /** Enough for two destinations. The rest of that share is for the windows of byte streams. */
+    public static long loanBytes(MemoryPlan plan) {
+        return plan.bytes(MemoryPlan.Use.TRANSFERS) / 5 * 3;
     }
 }

@@ -29,11 +29,14 @@ public final class StreamPartitions {
     /** Without its windows. */
     private final long partBytes;
 
+    private final long loansOfPart;
+
     /** @param addresses how many may be published; 0 for any number, which then all share */
     public StreamPartitions(Timers timers, MemoryPlan plan, int addresses) {
         this.timers = timers;
         parts = Math.min(addresses, mostAddresses(plan));
         partBytes = Math.max(divided(plan) / Math.max(1, parts) - WINDOW_BYTES, WINDOW_BYTES);
+        loansOfPart = plan.bytes(Use.WIDE_TUNNELS) / Math.max(1, parts);
         common = parts == 0
                 ? new StreamMemory(timers, plan)
                 : new StreamMemory(
@@ -41,6 +44,7 @@ public final class StreamPartitions {
                         commonStreamBytes(plan),
                         plan.bytes(Use.MESSAGES),
                         plan.bytes(Use.HANDSHAKES) / 4,
+                        StreamMemory.loanBytes(plan),
                         StreamMemory.UNDER_HALF);
     }
 
@@ -59,7 +63,7 @@ public final class StreamPartitions {
 
     /** No crowd can call an unpublished destination. */
     private static long commonStreamBytes(MemoryPlan plan) {
-        return Math.min(plan.bytes(Use.STREAMS) / 2, plan.heapBytes() / 16);
+        return Math.min(plan.bytes(Use.STREAMS) / 2, plan.heapBytes() / 18);
     }
 
     public StreamMemory forUnpublished() {
@@ -73,6 +77,6 @@ public final class StreamPartitions {
         long mostUsable = 2L * MemoryBudget.HIGHEST_LIMIT + OverflowMemory.MOST_BYTES;
         long messages = Math.min(partBytes * 3 / 4, mostUsable);
         long rest = partBytes - messages;
-        return new StreamMemory(timers, rest * 3 / 4, messages, rest / 4, SHARE_OF_ONE_KIND);
+        return new StreamMemory(timers, rest * 3 / 4, messages, rest / 4, loansOfPart, SHARE_OF_ONE_KIND);
     }
 }

@@ -20,7 +20,11 @@ final class IncomingMessage {
     /** The part of its charge that is in the {@code OverflowMemory}. */
     int overflowed;
 
-    IncomingMessage(long firstSeen, int size) {
+    /** Whether all of it is in the memory of a loan, and so has no charge. */
+    final boolean borrowed;
+
+    IncomingMessage(long firstSeen, int size, boolean borrowed) {
+        this.borrowed = borrowed;
         this.firstSeen = firstSeen;
         this.size = size;
         this.fragments = new byte[Fragment.count(size)][];
@@ -61,6 +65,7 @@ final class IncomingMessage {
 
     /** The bytes that it counts against the destination's memory budget. */
     int charge() {
+        if (borrowed) return 0;
         if (reserved || isWhole()) return MemoryBudget.costOf(size);
         return MemoryBudget.costOf(Math.min(size, size - missingBytes + Integer.BYTES * fragments.length));
     }

@@ -88,6 +88,7 @@ public final class PendingAcks {
                 receiveBuffer.receipts(),
                 receiveBuffer.receiptKind(),
                 full,
+                receiveBuffer.offerLoan(now),
                 bitmap);
     }
 

@@ -6,9 +6,11 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.stream.memory.Loans;
 import org.hollowmere.core.stream.memory.MemoryBudget;
 import org.hollowmere.core.stream.memory.Reassembly;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
+import org.hollowmere.core.stream.memory.TransferDetector;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
 import org.hollowmere.core.time.Timers;
@@ -53,6 +55,11 @@ public final class ReceiveBuffer implements Reassembly {
     private long receipts;
     private Receipt receiptKind = Receipt.ACKNOWLEDGED;
     private int declaredBytes;
+    private int borrowedBytes;
+    private final TransferDetector transfer = new TransferDetector();
+
+    /** Only a stream that has carried a transfer has one. */
+    private @Nullable WindowTuner tuner;
 
     /** {@code endStream} must lead to {@link #clear}. */
     public ReceiveBuffer(ReceiveBudget receiveBudget, Address peer, Runnable endStream) {
@@ -81,17 +88,19 @@ public final class ReceiveBuffer implements Reassembly {
         if (fragment.seq() < handedOver) return Fate.KNOWN;
         IncomingMessage message = messages.get(fragment.seq());
         if (message != null && message.has(fragment)) return Fate.KNOWN;
+        if (message == null && mayBorrowFor(fragment)) message = begin(fragment, true, now);
+        if (message != null && message.borrowed) {
+            message.add(fragment);
+            earn(fragment);
+            return Fate.NEW;
+        }
         if (message == null && !isWithinWindow(fragment)) return Fate.NO_ROOM;
         if (waiting.amount() == 0) waiting.keepUntil(now + MAX_AHEAD_MILLIS);
         boolean hasRoom =
                 (message != null && message.isReserved()) || receiveBudget.makeRoom(levelFor(fragment), this, now);
         if (!hasRoom && !(fragment.seq() == handedOver && overflows(message, now))) return Fate.NO_ROOM;
         int before = message == null ? 0 : message.charge();
-        if (message == null) {
-            message = new IncomingMessage(now, fragment.frameSize());
-            messages.put(fragment.seq(), message);
-            declaredBytes += MemoryBudget.costOf(message.size);
-        }
+        if (message == null) message = begin(fragment, false, now);
         message.add(fragment);
         if (hasRoom) message.reserveIfPaid(receiveBudget.downPayment(message.size, now));
         int more = message.charge() - before;
@@ -100,13 +109,23 @@ public final class ReceiveBuffer implements Reassembly {
             addWaiting(more);
             if (message.isReserved()) leaveOverflow(message);
             if (message.isWhole()) receiveBudget.onFinished(message.size - message.overflowed, now);
-            waiting.earn(
-                    FILL_WITHIN_MILLIS * fragment.bytes().length / Math.max(1, waiting.amount()), MAX_AHEAD_MILLIS);
+            earn(fragment);
         } else {
             receiveBudget.overflow().charge(this, more);
             message.overflowed += more;
         }
         return Fate.NEW;
+    }
+
+    public boolean isTransfer(long now) {
+        return transfer.isUnderWay(now);
+    }
+
+    /** By how many {@link Loans#UNIT}s the sender may exceed the stream's own window. */
+    int offerLoan(long now) {
+        return tuner == null
+                ? 0
+                : tuner.offer(borrowedBytes + receiveBudget.loans().room(), now);
     }
 
     /** The next message, if it is whole. It stays the next until {@link #onHandedOver}. */
@@ -125,9 +144,12 @@ public final class ReceiveBuffer implements Reassembly {
     }
 
     /** Records that the application has the messages up to {@code seq}. Returns whether any was newly acknowledged. */
-    public boolean acknowledge(long seq) {
+    public boolean acknowledge(long seq, long now) {
         long before = receipts;
-        for (; receipts <= seq && receipts < handedOver; receipts++) releaseOldest();
+        for (; receipts <= seq && receipts < handedOver; receipts++) {
+            int size = releaseOldest();
+            if (tuner != null) tuner.onRead(size, now);
+        }
         return receipts > before;
     }
 
@@ -196,6 +218,36 @@ public final class ReceiveBuffer implements Reassembly {
         return unused;
     }
 
+    private IncomingMessage begin(Fragment fragment, boolean borrowed, long now) {
+        var message = new IncomingMessage(now, fragment.frameSize(), borrowed);
+        messages.put(fragment.seq(), message);
+        declare(message, MemoryBudget.costOf(message.size));
+        transfer.onMessage(message.size, now);
+        if (tuner == null && transfer.isUnderWay(now)) tuner = new WindowTuner();
+        return message;
+    }
+
+    private void declare(IncomingMessage message, int bytes) {
+        if (message.borrowed) {
+            borrowedBytes += bytes;
+            receiveBudget.loans().add(bytes);
+        } else {
+            declaredBytes += bytes;
+        }
+    }
+
+    private void earn(Fragment fragment) {
+        waiting.earn(FILL_WITHIN_MILLIS * fragment.bytes().length / Math.max(1, waiting.amount()), MAX_AHEAD_MILLIS);
+    }
+
+    private boolean mayBorrowFor(Fragment fragment) {
+        return tuner != null
+                && fragment.seq() < receipts + MemoryBudget.STREAM_MESSAGES
+                && borrowedBytes < tuner.mostOfferedBytes()
+                && MemoryBudget.costOf(fragment.frameSize())
+                        <= receiveBudget.loans().room();
+    }
+
     private boolean isWithinWindow(Fragment fragment) {
         return fragment.seq() < receipts + MemoryBudget.STREAM_MESSAGES
                 && declaredBytes + MemoryBudget.costOf(fragment.frameSize()) <= MAX_BYTES;
@@ -211,10 +263,12 @@ public final class ReceiveBuffer implements Reassembly {
         waiting.set(waiting.amount() + bytes);
     }
 
-    private void releaseOldest() {
+    /** Returns its size. */
+    private int releaseOldest() {
         IncomingMessage message = messages.pollFirstEntry().getValue();
-        declaredBytes -= MemoryBudget.costOf(message.size);
+        declare(message, -MemoryBudget.costOf(message.size));
         receiveBudget.charge(message.overflowed - message.charge());
         receiveBudget.overflow().release(message.overflowed);
+        return message.size;
     }
 }

@@ -111,7 +111,8 @@ public final class PeerFlow {
     public CongestionWindow windowAt(Lease lease) {
         Gateway gateway = gateways.get(lease.id());
         if (gateway == null) {
-            gateway = new Gateway(new CongestionWindow(timers, termsAtAGateway(), () -> IN_USE_MILLIS, this::onRoom));
+            gateway = new Gateway(
+                    new CongestionWindow(timers, termsAtAGateway(lease), () -> IN_USE_MILLIS, this::onRoom));
         }
         gateway.usedAt = timers.now();
         gateways.putLast(lease.id(), gateway);
@@ -168,8 +169,9 @@ public final class PeerFlow {
     }
 
     /** It starts at what a gateway can hold. A gateway reserves nothing for one sender, and a crowd's least rates add up. */
-    private static CongestionWindow.Terms termsAtAGateway() {
-        return new CongestionWindow.Terms(128 * CellFormat.MAX_DATAGRAM, 1_000, 4_000, 25);
+    private static CongestionWindow.Terms termsAtAGateway(Lease lease) {
+        var terms = new CongestionWindow.Terms(128 * CellFormat.MAX_DATAGRAM, 1_000, 4_000, 25);
+        return lease.wide() ? terms.widened() : terms;
     }
 
     private void onRoom() {

@@ -101,6 +101,7 @@ final class DatagramWriter {
             cloves = new Cloves(ack, ask, List.of(), List.of(), fragments, end, owed);
         }
         datagrams.add(new Datagram(seal(route, cloves, slices), tag));
+        if (sendBuffer.isTransfer() && cloves.fillsACell()) env.tunnels().onTransferCell(false);
         // A full gateway drops the tail of a burst. The peer keeps what arrives, so each retry starts with another
         // datagram.
         if (datagrams.size() > 1) Collections.rotate(datagrams, -bursts++);

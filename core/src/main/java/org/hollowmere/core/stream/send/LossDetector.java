@@ -65,6 +65,11 @@ final class LossDetector {
             this.slices = slices;
             this.awaited = awaited;
         }
+
+        boolean isNeeded() {
+            for (int i = 0; i < slices.size(); i++) if (slices.get(i).isNeeded()) return true;
+            return false;
+        }
     }
 
     private final StreamEnvironment env;
@@ -76,6 +81,7 @@ final class LossDetector {
     private final ArrayList<Sent> sent = new ArrayList<>(2);
     private int awaited;
     private int settledSlices;
+    private long countedAt;
     private int timeouts;
     private int round;
 
@@ -155,10 +161,11 @@ final class LossDetector {
         long now = env.now();
         boolean answered = ack.full();
         if (ack.full()) peerFullAt = now;
-        for (Sent datagram : sent) {
+        int reached = countBelow(ack.top());
+        for (Sent datagram : sent.subList(0, reached)) {
             if (!ack.covers(datagram.counter)) continue;
             if (datagram.counter == ack.latest() && ack.delayMillis() < Ack.MAX_DELAY) measure(datagram, ack);
-            answered |= datagram.awaited || datagram.slices.stream().anyMatch(Slice::isNeeded);
+            answered |= datagram.awaited || datagram.isNeeded();
             if (!datagram.slices.isEmpty() && datagram.at >= peerFullAt) peerFullAt = Long.MIN_VALUE;
             datagram.route.onArrived(datagram.counter, now);
             datagram.slices.forEach(sendBuffer::onArrived);
@@ -171,14 +178,15 @@ final class LossDetector {
             overBudget = false;
         }
         long overdue = now - (peerAsksAgain ? CROSSING_MILLIS : timeoutMillis());
-        for (Sent datagram : sent) {
-            if (ack.covers(datagram.counter)
-                    || (answered && datagram.slices.stream().noneMatch(Slice::isNeeded))) {
+        // In a wide window, most datagrams have not got there yet.
+        List<Sent> concerned = sent.subList(0, sendBuffer.borrowedBytes() > 0 ? reached : sent.size());
+        for (Sent datagram : concerned) {
+            if (ack.covers(datagram.counter) || (answered && !datagram.isNeeded())) {
                 stopAwaiting(datagram);
             }
             if (!datagram.awaited && datagram.at < overdue && ack.reaches(datagram.counter)) judge(datagram);
         }
-        sent.removeIf(datagram -> ack.covers(datagram.counter));
+        concerned.removeIf(datagram -> ack.covers(datagram.counter));
         reschedule();
         return answered;
     }
@@ -268,10 +276,23 @@ final class LossDetector {
     private void reschedule() {
         long queueDelay = env.load().queueDelayMillis();
         checkAt = Timers.NEVER;
-        for (Sent datagram : sent) if (datagram.awaited) checkAt = Math.min(checkAt, overdueAt(datagram, queueDelay));
+        long shortest = timeoutMillis();
+        for (Sent datagram : sent) {
+            if (datagram.at + shortest >= checkAt) break;
+            if (datagram.awaited) checkAt = Math.min(checkAt, overdueAt(datagram, queueDelay));
+        }
         forgetSurplus();
+        if (sendBuffer.borrowedBytes() > 0 && env.now() < countedAt + shortest) return;
+        countedAt = env.now();
         settledSlices = 0;
         for (Sent datagram : sent) for (Slice slice : datagram.slices) if (slice.isSettled()) settledSlices++;
+    }
+
+    /** The records are in the order of their counters. */
+    private int countBelow(int counter) {
+        int count = 0;
+        while (count < sent.size() && sent.get(count).counter < counter) count++;
+        return count;
     }
 
     /**

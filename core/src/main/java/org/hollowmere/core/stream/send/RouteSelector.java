@@ -81,6 +81,9 @@ final class RouteSelector {
 
     private @Nullable Route preferred;
     private @Nullable Route lastSilent;
+    private @Nullable Route ofBurst;
+    private long burstAt;
+    private boolean hasWideLease;
     private Obstacle obstacle = Obstacle.NO_LEASE;
 
     RouteSelector(
@@ -150,8 +153,13 @@ final class RouteSelector {
         return route.tunnel.isInService() && route.lease.isLive(env.time()) && find(leases, route.lease) != null;
     }
 
+    /** Whether its fragments should wait for a wide lease, and not take a narrow one that has room. */
+    boolean keepsToWideLeases() {
+        return sendBuffer.isTransfer() && hasWideLease;
+    }
+
     void onWorked(Route route) {
-        if (preferred == null || !isHealthy(preferred)) preferred = route;
+        if (preferred == null || !isHealthy(preferred) || preferred.isCongested(env.now())) preferred = route;
         spares = List.of();
     }
 
@@ -192,8 +200,15 @@ final class RouteSelector {
     @Nullable
     Route choose(Need need, @Nullable Route hedge) {
         conflicts.forgetBefore(sendBuffer.oldestAcceptedAt());
-        if (hedge == null && preferred != null && isReady(preferred, need)) return preferred;
-        return best(need, hedge);
+        if (hedge == null && preferred != null && !preferred.isCongested(env.now()) && isReady(preferred, need))
+            return preferred;
+        if (hedge != null || need != Need.WINDOW_AND_ROOM || !sendBuffer.isTransfer()) return best(need, hedge);
+        // Comparing all routes costs more than a datagram does, so a burst stays on one while that has room.
+        if (ofBurst == null || burstAt != env.now() || !isReady(ofBurst, need)) {
+            ofBurst = best(need, null);
+            burstAt = env.now();
+        }
+        return ofBurst;
     }
 
     /** Until those messages are delivered, their other copies and retries must not conflict with this route. */
@@ -209,6 +224,7 @@ final class RouteSelector {
         int bestCost = Integer.MAX_VALUE;
         int leastPenalty = Integer.MAX_VALUE;
         obstacle = Obstacle.NO_LEASE;
+        boolean wideOnly = need == Need.WINDOW_AND_ROOM && keepsToWideLeases();
         for (int l = 0; l < leases.size(); l++) {
             Lease lease = leases.get(l);
             Contact gateway = lease.gateway();
@@ -231,6 +247,7 @@ final class RouteSelector {
                 // Wait for a healthy route that is merely full, rather than use one with a higher penalty.
                 int penalty =
                         penalty(tunnel, lease) + (need.hasWindow() && peer.get().isGone(lease) ? GONE_PENALTY : 0);
+                if (wideOnly && !lease.wide()) penalty++;
                 if (penalty > leastPenalty) continue;
                 if (penalty < leastPenalty) {
                     leastPenalty = penalty;
@@ -284,6 +301,7 @@ final class RouteSelector {
 
     void clear() {
         used.clear();
+        ofBurst = null;
         preferred = null;
         lastSilent = null;
         spares = List.of();
@@ -303,8 +321,7 @@ final class RouteSelector {
     }
 
     private boolean isHealthy(Route route) {
-        long now = env.now();
-        return route.strikes(now) == 0 && isOpen(route) && !route.tunnel.isImpaired() && !route.isCongested(now);
+        return route.strikes(env.now()) == 0 && isOpen(route) && !route.tunnel.isImpaired();
     }
 
     /** The cost of the queues reported in the tunnel and at the gateway. */
@@ -318,6 +335,7 @@ final class RouteSelector {
 
     private boolean isReady(Route route, Need need) {
         return isHealthy(route)
+                && (route.lease.wide() || !keepsToWideLeases())
                 && !isBackedOff(route.lease)
                 && (!need.hasWindow() || peer.get().hasRoomAt(route.lease))
                 && hasRoom(route.tunnel, need)
@@ -390,6 +408,7 @@ final class RouteSelector {
         used.removeIf(old -> old.inFlight == 0 && !isRecent(old));
         if (used.size() == MAX_USED) used.remove(Collections.min(used, Comparator.comparingLong(old -> old.lastUsed)));
         if (!used.contains(preferred)) preferred = null;
+        ofBurst = null;
         route = new Route(tunnel, lease, lease.nackTarget(env.crypto()), env.now());
         used.add(route);
         return route;
@@ -407,6 +426,7 @@ final class RouteSelector {
 
     private void setLeases(List<Lease> next) {
         leases = next;
+        hasWideLease = next.stream().anyMatch(Lease::wide);
         for (Route route : used) {
             Lease renewed = find(next, route.lease);
             if (renewed == null || renewed.equals(route.lease)) continue;

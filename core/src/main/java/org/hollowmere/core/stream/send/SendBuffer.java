@@ -10,8 +10,10 @@ import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.memory.Loans;
 import org.hollowmere.core.stream.memory.MemoryBudget;
 import org.hollowmere.core.stream.memory.Occupant;
+import org.hollowmere.core.stream.memory.TransferDetector;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
@@ -69,6 +71,7 @@ public final class SendBuffer {
         int fragmentsSent;
         int arrivedBytes;
         boolean settled;
+        boolean borrowed;
 
         Entry(long seq, Message message, long acceptedAt, long jumpedBefore) {
             this.seq = seq;
@@ -112,6 +115,8 @@ public final class SendBuffer {
     private final MemoryBudget<Occupant> memory;
     private final FairPool<Occupant>.Holding holding;
     private final Credit credit;
+    private final Loans loans;
+    private final TransferDetector transfer = new TransferDetector();
     /** Every message without an outcome, sent or not. Those with fragments never sent are also in {@link #unsent}. */
     private ArrayDeque<Entry> waiting = new ArrayDeque<>(1);
 
@@ -122,6 +127,8 @@ public final class SendBuffer {
     private long bytesAcknowledged;
     private long arrivedAt = Long.MIN_VALUE;
     private int bytes;
+    private int borrowedBytes;
+    private int loanOffered;
     private int unsentBytes;
     private int inTransitBytes;
     private int mostSlots;
@@ -130,7 +137,9 @@ public final class SendBuffer {
             StreamEnvironment env,
             MemoryBudget<Occupant> memory,
             FairPool<Occupant>.Holding holding,
+            Loans loans,
             boolean accepted) {
+        this.loans = loans;
         this.env = env;
         this.memory = memory;
         this.holding = holding;
@@ -161,9 +170,27 @@ public final class SendBuffer {
      * throughput.
      */
     public boolean hasRoom() {
-        return bytes < MemoryBudget.STREAM_BYTES
+        return bytes < MemoryBudget.STREAM_BYTES + loanOffered
                 && waiting.size() < MemoryBudget.STREAM_MESSAGES
                 && (unsentBytes < MIN_BACKLOG || unsentBytes < arrivedBytes.recentTotal(env.now()));
+    }
+
+    /** Whether a message would go into the memory of a loan. That is for what is on its way, and not for a queue. */
+    public boolean mayBorrow(int dataBytes) {
+        int cost = MemoryBudget.costOf(dataBytes + MessageFrame.MAX_SIZE - Message.MAX_DATA);
+        return unsentBytes < Loans.UNIT && borrowedBytes < loanOffered && cost <= loans.room();
+    }
+
+    public int borrowedBytes() {
+        return borrowedBytes;
+    }
+
+    void onLoanOffered(int units) {
+        loanOffered = units * Loans.UNIT;
+    }
+
+    boolean isTransfer() {
+        return transfer.isUnderWay(env.now());
     }
 
     /** The memory that stays in use after its messages have their outcomes. */
@@ -187,9 +214,11 @@ public final class SendBuffer {
         if (isEmpty()) holding.keepUntil(env.now() + credit.firstMillis);
         waiting.add(entry);
         unsent.add(entry);
+        entry.borrowed = mayBorrow(message.data().length);
+        transfer.onMessage(entry.size, env.now());
         unsentBytes += entry.size;
         inTransitBytes += entry.size;
-        hold(MemoryBudget.costOf(entry.size));
+        hold(entry, MemoryBudget.costOf(entry.size));
         mostSlots = Math.max(mostSlots, waiting.size() + bytes / Fragment.MAX_BYTES);
         return entry.seq;
     }
@@ -348,7 +377,7 @@ public final class SendBuffer {
         inTransitBytes -= entry.size - entry.arrivedBytes;
         entry.message = null;
         entry.frame = null;
-        hold(-MemoryBudget.costOf(entry.size));
+        hold(entry, -MemoryBudget.costOf(entry.size));
         return entry;
     }
 
@@ -359,9 +388,14 @@ public final class SendBuffer {
         return entry.frame;
     }
 
-    private void hold(int more) {
+    private void hold(Entry entry, int more) {
         bytes += more;
-        memory.add(more);
-        holding.set(bytes);
+        if (entry.borrowed) {
+            borrowedBytes += more;
+            loans.add(more);
+        } else {
+            memory.add(more);
+        }
+        holding.set(bytes - borrowedBytes);
     }
 }

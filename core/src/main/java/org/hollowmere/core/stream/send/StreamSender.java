@@ -253,6 +253,7 @@ public final class StreamSender implements Sender {
         Ack ack = cloves.ack();
         if (ack != null) {
             session.onAcknowledged(ack.top() - 1);
+            sendBuffer.onLoanOffered(ack.loan());
             if (replyLeases.onAck(ack)) probeTimer.onLeasesConfirmed();
             if (lossDetector.onAck(ack, cloves.ask() == Ask.AGAIN)) probeTimer.onAnswered();
         }
@@ -262,6 +263,8 @@ public final class StreamSender implements Sender {
             // Leases in the peer's first answer are a subset of its published ones, and do not withdraw the others.
             if (routes.onPushed(cloves.leases()) && heardFromPeer)
                 writer.repeatHandshakeIf(lossDetector.giveUpOnUnlessMoving(route -> !routes.isOpen(route)));
+            // What is queued at a narrow gateway would hold up the receipts for all that overtakes it.
+            if (routes.keepsToWideLeases()) lossDetector.giveUpOn(route -> !route.lease.wide());
         }
 
         if (!cloves.known().isEmpty()) replyLeases.onKnownToPeer(cloves.known());
@@ -356,7 +359,8 @@ public final class StreamSender implements Sender {
     public boolean onTunnelsChanged() {
         replyLeases.onTunnelsChanged();
         boolean hasOther = env.tunnels().outbound().stream().anyMatch(tunnel -> !tunnel.isImpaired());
-        Predicate<Route> suspected = route -> !route.tunnel.isInService() || (route.tunnel.isImpaired() && hasOther);
+        Predicate<Route> suspected = route -> !(route.tunnel.isInService() || route.tunnel.isOnlyOutgrown())
+                || (route.tunnel.isImpaired() && hasOther);
         boolean lost = lossDetector.giveUpOnUnlessMoving(suspected);
         if (lossDetector.takeBackAnswer(route -> route.tunnel.isImpaired() && hasOther)) {
             oweReceipt();

@@ -12,15 +12,17 @@ import org.hollowmere.core.wire.WireWriter;
  * @param latest the counter that arrived last, {@code delayMillis} ago
  * @param receipts how many messages the application has acknowledged
  * @param full whether a fragment was refused for lack of memory
+ * @param loan by how many MiB the sender may exceed a stream's own window
  * @param bitmap a multiple of four bytes; bit i stands for the counter {@code top - 1 - i}
  */
-public record Ack(int top, int latest, int delayMillis, long receipts, Receipt kind, boolean full, byte[] bitmap) {
+public record Ack(
+        int top, int latest, int delayMillis, long receipts, Receipt kind, boolean full, int loan, byte[] bitmap) {
     public static final int WORD = 4;
     static final int SHORTEST = 15 + WORD;
     public static final int MAX_DELAY = 0xffff;
 
     public Ack(int top, int latest, int delayMillis, long receipts, boolean full, byte[] bitmap) {
-        this(top, latest, delayMillis, receipts, Receipt.ACKNOWLEDGED, full, bitmap);
+        this(top, latest, delayMillis, receipts, Receipt.ACKNOWLEDGED, full, 0, bitmap);
     }
 
     static Ack read(WireReader in) throws Malformed {
@@ -30,12 +32,20 @@ public record Ack(int top, int latest, int delayMillis, long receipts, Receipt k
         int delay = in.u16();
         long receipts = in.u32();
         int flags = in.u8();
-        boolean full = Receipt.beside(flags, 2) == 1;
-        return new Ack((int) top, latest, delay, receipts, Receipt.in(flags), full, in.bytes(WORD * in.u8()));
+        int rest = Receipt.beside(flags, 1 << 6);
+        return new Ack(
+                (int) top,
+                latest,
+                delay,
+                receipts,
+                Receipt.in(flags),
+                (rest & 1) == 1,
+                rest >> 1,
+                in.bytes(WORD * in.u8()));
     }
 
     void write(WireWriter out) {
-        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).u8(kind.with(full ? 1 : 0));
+        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).u8(kind.with(loan << 1 | (full ? 1 : 0)));
         out.u8(bitmap.length / WORD).bytes(bitmap);
     }
 

@@ -141,4 +141,9 @@ public record Cloves(
         if (count > MAX_LEASES) throw new Malformed("too many leases");
         return count;
     }
+
+    /** Whether it has a fragment so long that no other could share its cell. */
+    public boolean fillsACell() {
+        return !fragments.isEmpty() && fragments.getFirst().bytes().length > Fragment.MAX_BYTES / 2;
+    }
 }

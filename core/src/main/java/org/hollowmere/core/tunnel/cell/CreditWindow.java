@@ -1,12 +1,17 @@
 package org.hollowmere.core.tunnel.cell;
 
+import org.hollowmere.core.flow.CoDel;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving half of {@link CellSender}: it grants credit. The window grows while cells leave at once. When they
  * queue, it shrinks to 1.5 times the cells that left in half a second, so that overload queues at the sender and not
- * along the path. It never grants more than there is memory for.
+ * along the path. A wide tunnel's window follows its rate instead. It never grants more than there is memory for.
  */
 public final class CreditWindow {
     private static final long STANDING_MILLIS = 500;
@@ -14,6 +19,19 @@ public final class CreditWindow {
 
     /** Credit that is held back cannot be in flight, which on a long link would halve a large window's rate. */
     private static final int MAX_CELLS_PER_CREDIT = 64;
+
+    /** A wide tunnel's window is so many times the cells that left in about the span, so it opens in two round trips. */
+    private static final int WIDE_GROWTH = 8;
+
+    private static final long WIDE_SPAN_MILLIS = 200;
+
+    /** It is at most what the link holds at this rate, 150 Mbit/s, with a short queue. */
+    private static final int WIDE_CELLS_PER_MILLI = 16;
+
+    /** A relay gives a new wide tunnel this much at once, since a transfer is waiting for it. An owner's line may be narrow. */
+    public static final int WIDE_OPENING = 512;
+
+    private static final long OPENING_MILLIS = 3_000;
 
     /** The memory that a window's credit is granted against. */
     public interface Memory {
@@ -39,7 +57,13 @@ public final class CreditWindow {
     private final Memory memory;
     private final Link link;
     private final long hopId;
-    private final int maxWindow;
+    private final RateClass rateClass;
+
+    /** Only a wide tunnel has it. */
+    private final @Nullable RateMeter departures;
+
+    private final long openingUntil;
+    private long returned;
     private int window;
     private long received;
     private long departed;
@@ -58,7 +82,9 @@ public final class CreditWindow {
         this.timers = timers;
         this.link = link;
         this.hopId = hopId;
-        this.maxWindow = rateClass.window;
+        this.rateClass = rateClass;
+        this.openingUntil = timers.now() + OPENING_MILLIS;
+        this.departures = rateClass == RateClass.WIDE ? new RateMeter(WIDE_SPAN_MILLIS) : null;
         this.window = rateClass.burst;
         this.limit = window;
         this.highestLimit = window;
@@ -75,7 +101,27 @@ public final class CreditWindow {
 
     public void onDeparted() {
         departed = Math.min(received, departed + 1);
-        if (departed == received) window = Math.min(maxWindow, window + 2);
+        if (departures != null) {
+            departures.add(1, timers.now());
+            window = Math.clamp(
+                    (long) (WIDE_GROWTH * departures.recentTotal(timers.now())),
+                    Math.min(leastWideWindow(), maxWindow()),
+                    maxWindow());
+        } else if (departed == received) {
+            window = Math.min(maxWindow(), window + 2);
+        }
+        adjust();
+    }
+
+    /** The sender of a wide tunnel gives back credit that it has not needed, and with it the memory. */
+    public void onReturned(WireReader in) throws Malformed {
+        if (departures == null) return;
+        long cells = Math.clamp(in.u32() - returned, 0, highestLimit - received);
+        returned += cells;
+        received += cells;
+        departed += cells;
+        departedBefore += cells;
+        window = rateClass.burst;
         adjust();
     }
 
@@ -94,9 +140,9 @@ public final class CreditWindow {
     public void adjust() {
         assert departed <= received && received <= highestLimit;
         long queuedMillis = timers.now() - standingSince;
-        if (departed < received && queuedMillis >= STANDING_MILLIS) {
+        if (departures == null && departed < received && queuedMillis >= STANDING_MILLIS) {
             window = Math.clamp(
-                    (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, maxWindow);
+                    (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, maxWindow());
             startPeriod();
         }
         // The memory for one cell is kept for grantOne.
@@ -104,9 +150,19 @@ public final class CreditWindow {
         long due = departed + covered;
         boolean runningOut =
                 due > limit && limit - received < Math.max((covered + 1) / 2, covered - MAX_CELLS_PER_CREDIT);
-        boolean hasExcessCredit = limit > received && limit - due > covered;
+        boolean hasExcessCredit = departures == null && limit > received && limit - due > covered;
         if ((runningOut && (due - limit >= covered / 8 || departed == received)) || hasExcessCredit) grant(due);
         secureMemory();
+    }
+
+    private int leastWideWindow() {
+        if (timers.now() < openingUntil) return memory instanceof Unlimited ? WIDE_OPENING / 2 : WIDE_OPENING;
+        return departed == received ? rateClass.burst : MIN_WINDOW;
+    }
+
+    private int maxWindow() {
+        if (departures == null) return rateClass.window;
+        return (int) Math.min(rateClass.window, WIDE_CELLS_PER_MILLI * (link.roundTripMillis() + CoDel.TARGET_MILLIS));
     }
 
     private void secureMemory() {

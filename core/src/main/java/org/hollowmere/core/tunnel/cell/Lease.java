@@ -11,17 +11,28 @@ import org.hollowmere.core.wire.WireWriter;
 /**
  * An entry point to a destination: {@code gateway} accepts datagrams for {@code id} until a time on the network's
  * clock.
+ *
+ * @param wide whether its tunnel is of the class {@link RateClass#WIDE}, so that a sender may start fast
  */
-public record Lease(Contact gateway, long id, long expiresAt) {
+public record Lease(Contact gateway, long id, long expiresAt, boolean wide) {
     public static final int MAX_SIZE = Contact.MAX_SIZE + 8 + 4;
 
+    private static final long WIDE_BIT = 1L << 31;
+
+    public Lease(Contact gateway, long id, long expiresAt) {
+        this(gateway, id, expiresAt, false);
+    }
+
     public static Lease read(WireReader in) throws Malformed {
-        return new Lease(Contact.read(in), in.i64(), in.u32() * 60_000);
+        Contact gateway = Contact.read(in);
+        long id = in.i64();
+        long expiry = in.u32();
+        return new Lease(gateway, id, (expiry & ~WIDE_BIT) * 60_000, (expiry & WIDE_BIT) != 0);
     }
 
     /** Expiries are whole minutes, so that one does not give away when its tunnel was built. */
     public WireWriter write(WireWriter out) {
-        return gateway.write(out).i64(id).u32(expiresAt / 60_000);
+        return gateway.write(out).i64(id).u32((expiresAt / 60_000) | (wide ? WIDE_BIT : 0));
     }
 
     /** Whether it is unexpired even if our clock is as slow as it may be. */

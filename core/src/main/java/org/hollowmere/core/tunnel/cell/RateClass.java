@@ -1,5 +1,7 @@
 package org.hollowmere.core.tunnel.cell;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timers;
 
@@ -7,7 +9,9 @@ import org.hollowmere.core.time.Timers;
 public enum RateClass {
     CHAT(0.5, 40, 128),
     BUSY(20, 64, 256),
-    HOT(250, 256, 512);
+    HOT(250, 256, 512),
+    /** For transfers. It reserves little, and uses what is idle on relays that could carry a hot tunnel. */
+    WIDE(20, 64, 4096);
 
     public static final RateClass[] ALL = values();
     /**
@@ -41,8 +45,17 @@ public enum RateClass {
         return new TokenBucket(timers, cellsPerSecond, burst);
     }
 
+    /** This class, and then those that will do if it cannot be had. */
+    public List<RateClass> withFallbacks() {
+        return Stream.of(this, BUSY, CHAT)
+                .filter(other -> other.compareTo(this) <= 0)
+                .distinct()
+                .toList();
+    }
+
     /** Whether a relay with this line could give one neighbour such a tunnel. */
     public boolean fits(int upKbit) {
+        if (this == WIDE) return HOT.fits(upKbit);
         return this == CHAT || kbit() <= upKbit * RESERVABLE_SHARE * NEIGHBOUR_SHARE;
     }
 }

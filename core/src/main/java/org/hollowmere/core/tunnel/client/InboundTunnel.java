@@ -9,6 +9,7 @@ import org.hollowmere.core.tunnel.cell.DeliveryInstruction;
 import org.hollowmere.core.tunnel.cell.HopCipher;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -24,7 +25,10 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
         Contact gateway = circuit.hops.getLast();
         BuildReply.Accepted answer = circuit.farEnd();
         lease = new Lease(
-                new Contact(gateway.id(), gateway.endpoint(), answer.zeroRttKey()), answer.leaseId(), expiresAt);
+                new Contact(gateway.id(), gateway.endpoint(), answer.zeroRttKey()),
+                answer.leaseId(),
+                expiresAt,
+                circuit.rateClass == RateClass.WIDE);
         window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass);
     }
 
@@ -62,7 +66,9 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
     }
 
     @Override
-    public void onCredit(WireReader in) {}
+    public void onCredit(WireReader in) throws Malformed {
+        window.onReturned(in);
+    }
 
     /** Only an endpoint sends NACKs, so one on an inbound tunnel is a forgery. */
     @Override

@@ -32,6 +32,7 @@ public enum Lane {
     public CongestionWindow newWindow(Timers timers, RateClass reserved, LongSupplier patienceMillis, Runnable onRoom) {
         double least = reserved.cellsPerSecond * CellFormat.MAX_DATAGRAM / reservationDivisor;
         var terms = new CongestionWindow.Terms(FIRST_WINDOW, allowance, recoveryMillis, least);
-        return new CongestionWindow(timers, terms, patienceMillis, onRoom);
+        return new CongestionWindow(
+                timers, reserved == RateClass.WIDE ? terms.widened() : terms, patienceMillis, onRoom);
     }
 }

@@ -32,6 +32,11 @@ public interface Tunnel {
     /** False once it has died or been retired. */
     boolean isInService();
 
+    /** Whether nothing is wrong with it but its size. What it has taken then arrives, even after it leaves service. */
+    default boolean isOnlyOutgrown() {
+        return false;
+    }
+
     /** Says that something sent this way went unanswered, so that the tunnel is tested soon. Cheap to repeat. */
     void suspect();
 

@@ -43,6 +43,9 @@ public interface Tunnels {
     /** A peer has opened a stream. If gateways are turning datagrams away, many more may be trying to. */
     void onStreamAccepted();
 
+    /** A full datagram of a stream that carries a transfer has come in, or is going out. */
+    default void onTransferCell(boolean inbound) {}
+
     interface Listener {
         void onDatagram(byte[] datagram);
 

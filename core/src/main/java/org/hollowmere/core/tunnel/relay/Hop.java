@@ -33,7 +33,8 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     Hop(Relay relay, Terms terms, int stateBytes, int maxCells) {
         this.relay = relay;
         this.terms = terms;
-        this.memory = new HopMemory(relay.lenderFor(terms.near), terms.rateClass, stateBytes, maxCells);
+        this.memory =
+                new HopMemory(relay.lenderFor(terms.near, terms.rateClass), terms.rateClass, stateBytes, maxCells);
         this.ledger = new CellLedger(relay);
         this.echoes = new TokenBucket(relay.timers(), ECHOES_PER_SECOND, ECHO_BURST);
         this.expiry = relay.timers().after(TunnelLifetime.HOP_MILLIS, this::close);
@@ -48,6 +49,7 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
             }
             case TunnelFrame.CREDIT -> {
                 if (terms.inbound) onCredit(new WireReader(buffer, at, length));
+                else onCreditReturned(new WireReader(buffer, at, length));
             }
             case TunnelFrame.ECHO -> {
                 if (terms.inbound && echoes.take()) onEcho();
@@ -69,6 +71,9 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     /** Credit from the neighbour that we send cells to. */
     abstract void onCredit(WireReader in) throws Malformed;
+
+    /** From the neighbour that sends us cells. A gateway has none. */
+    void onCreditReturned(WireReader in) throws Malformed {}
 
     /** The owner of an inbound tunnel asks for an empty cell. */
     abstract void onEcho();

@@ -4,6 +4,8 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellSender;
 import org.hollowmere.core.tunnel.cell.CreditWindow;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 
 /**
  * A relay's {@link CreditWindow}. Cells beyond the reservation can wait long for a full line, and hold all of a tunnel's
@@ -34,6 +36,11 @@ final class HopCredit {
     void onDeparted() {
         if (closed) return;
         window.onDeparted();
+        watch();
+    }
+
+    void onReturned(WireReader in) throws Malformed {
+        window.onReturned(in);
         watch();
     }
 

@@ -80,7 +80,8 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
                 receiveCell(buffer, at, length);
             }
             case TunnelFrame.CREDIT -> {
-                if (!terms.inbound()) onCredit(new WireReader(buffer, at, length));
+                if (terms.inbound()) onCreditReturned(new WireReader(buffer, at, length));
+                else onCredit(new WireReader(buffer, at, length));
             }
             case TunnelFrame.NOTICE -> passNotice(buffer, at, length);
             case TunnelFrame.ANSWER -> {
@@ -160,6 +161,11 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     @Override
     public void takeBack(ByteBuffer frame) {
         relay.bufferPool.give(frame);
+    }
+
+    @Override
+    void onCreditReturned(WireReader in) throws Malformed {
+        window.onReturned(in);
     }
 
     @Override

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
-import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.link.Link;
@@ -80,7 +79,7 @@ public final class Relay {
                 () -> Math.min(links.capacityKbit(), limitKbit),
                 relaySubnets,
                 this::isUplinkFull,
-                env.memory().bytes(MemoryPlan.Use.TUNNELS));
+                env.memory());
         buildHandler = new BuildRequestHandler(env, identity, links, forwarder, admission, instruments, this);
     }
 
@@ -245,8 +244,8 @@ public final class Relay {
         admission.release(neighbour(hop.terms.near()), hop.terms.rateClass());
     }
 
-    SharedBuffer.Account lenderFor(Link near) {
-        return admission.lenderFor(neighbour(near));
+    SharedBuffer.Account lenderFor(Link near, RateClass rateClass) {
+        return admission.lenderFor(neighbour(near), rateClass);
     }
 
     /** Calls {@code onward} at once, unless the lab has installed instruments that delay, alter or drop traffic. */

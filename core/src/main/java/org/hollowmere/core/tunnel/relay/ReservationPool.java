@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
 import org.hollowmere.core.tunnel.cell.Onion;
@@ -35,14 +36,18 @@ final class ReservationPool {
     private final IntSupplier relaySubnets;
     private final long reservableBytes;
     private final SharedBuffer loans;
+    private final SharedBuffer wideLoans;
     private final Reserved total = new Reserved();
     private final Reserved toLarge = new Reserved();
     private final Map<Long, Reserved> byNeighbour = new HashMap<>();
     private final Map<Long, SharedBuffer.Account> loansByNeighbour = new HashMap<>();
+    private final Map<Long, SharedBuffer.Account> wideLoansByNeighbour = new HashMap<>();
 
-    ReservationPool(IntSupplier capacityKbit, IntSupplier relaySubnets, long memoryBytes) {
+    ReservationPool(IntSupplier capacityKbit, IntSupplier relaySubnets, MemoryPlan memory) {
+        long memoryBytes = memory.bytes(MemoryPlan.Use.TUNNELS);
         reservableBytes = (long) (memoryBytes * RESERVABLE_MEMORY);
         loans = new SharedBuffer(memoryBytes - reservableBytes);
+        wideLoans = new SharedBuffer(memory.bytes(MemoryPlan.Use.WIDE_TUNNELS));
         this.capacityKbit = capacityKbit;
         this.relaySubnets = relaySubnets;
     }
@@ -66,15 +71,19 @@ final class ReservationPool {
         if (reserved.tunnels > 0) return;
         byNeighbour.remove(neighbour);
         loansByNeighbour.remove(neighbour);
+        wideLoansByNeighbour.remove(neighbour);
     }
 
     /** What the tunnels from a neighbour that has a reservation borrow from. */
-    SharedBuffer.Account lenderFor(long neighbour) {
+    SharedBuffer.Account lenderFor(long neighbour, RateClass rateClass) {
+        // A small heap has nothing apart for wide tunnels.
+        if (rateClass == RateClass.WIDE && wideLoans.capacity() > loans.capacity())
+            return wideLoansByNeighbour.computeIfAbsent(neighbour, _ -> wideLoans.open());
         return loansByNeighbour.computeIfAbsent(neighbour, _ -> loans.open());
     }
 
     long committedBytes() {
-        return total.bytes + loans.used();
+        return total.bytes + loans.used() + wideLoans.used();
     }
 
     /** Why such a tunnel does not fit with the existing reservations, or null if it does. */

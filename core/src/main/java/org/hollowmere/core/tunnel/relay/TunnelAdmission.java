@@ -2,6 +2,7 @@ package org.hollowmere.core.tunnel.relay;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.ExpiringMap;
@@ -50,8 +51,8 @@ public final class TunnelAdmission {
             IntSupplier capacityKbit,
             IntSupplier relaySubnets,
             BooleanSupplier uplinkIsFull,
-            long memoryBytes) {
-        this.admitted = new ReservationPool(capacityKbit, relaySubnets, memoryBytes);
+            MemoryPlan memory) {
+        this.admitted = new ReservationPool(capacityKbit, relaySubnets, memory);
         this.uplinkIsFull = uplinkIsFull;
         this.requests = new TokenBucket(timers, REQUESTS_PER_SECOND, REQUEST_BURST);
         this.timers = timers;
@@ -104,8 +105,8 @@ public final class TunnelAdmission {
         admitted.release(neighbour, rateClass);
     }
 
-    SharedBuffer.Account lenderFor(long neighbour) {
-        return admitted.lenderFor(neighbour);
+    SharedBuffer.Account lenderFor(long neighbour, RateClass rateClass) {
+        return admitted.lenderFor(neighbour, rateClass);
     }
 
     /** The memory that tunnels have reserved or borrowed. */

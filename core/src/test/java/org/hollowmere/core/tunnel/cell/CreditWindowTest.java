@@ -6,6 +6,9 @@ import java.lang.reflect.Proxy;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 
 /** How much credit a hop gives a neighbour that always uses it. */
@@ -13,7 +16,8 @@ class CreditWindowTest {
     private final Timers timers = new Timers(0);
     private long limit = RateClass.CHAT.burst;
     private final Link link = (Link) Proxy.newProxyInstance(
-            Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, _, arguments) -> {
+            Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, method, arguments) -> {
+                if (method.getName().equals("roundTripMillis")) return 100;
                 limit = Bytes.i32((byte[]) arguments[0], TunnelFrame.HEADER + Integer.BYTES);
                 return null;
             });
@@ -45,6 +49,25 @@ class CreditWindowTest {
             depart();
         }
         assertThat(limit - received).isLessThan(10);
+    }
+
+    @Test
+    void aWideTunnelGetsWhatItsLinkHoldsAndLosesWhatItReturns() throws Malformed {
+        var wide = new CreditWindow(timers, link, 1, RateClass.WIDE);
+        for (int cell = 0; cell < 1_000; cell++) {
+            assertThat(wide.admit()).isTrue();
+            wide.onDeparted();
+        }
+        assertThat(limit - 1_000)
+                .as("cells, of which 100 Mbit/s are 1,000 a round trip")
+                .isBetween(1_500L, 2_500L);
+
+        wide.onReturned(new WireReader(new WireWriter().u32(0xffff_ffffL).toBytes()));
+
+        assertThat(limit - 1_000).isLessThan(2_500L + RateClass.WIDE.burst);
+        assertThat(wide.isSpent())
+                .as("a sender that returns too much is not left without credit")
+                .isFalse();
     }
 
     private void arrive() {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TunnelAdmissionTest {
-    private static final long MEMORY = MemoryPlan.SHIPPED.bytes(MemoryPlan.Use.TUNNELS);
+    private static final MemoryPlan MEMORY = MemoryPlan.SHIPPED;
 
     private final TunnelAdmission admission =
             new TunnelAdmission(new Timers(0), () -> 100_000, () -> 100, () -> false, MEMORY);

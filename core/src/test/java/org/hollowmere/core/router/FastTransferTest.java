@@ -1,0 +1,80 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.tunnel.client.OwnedTunnel;
+import org.hollowmere.core.tunnel.client.Tunnel;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One stream between lines of 100 Mbit/s, in virtual time, with a round trip of 0.7 s. */
+@Tag("slow")
+class FastTransferTest {
+    private static final int PIECE = 1 << 20;
+
+    private final VirtualNetwork network = new VirtualNetwork(4, 20);
+    private final App sender;
+    private final App receiver;
+    private final Stream stream;
+    private int sent;
+
+    FastTransferTest() throws Refused {
+        Machine from = network.join(network.bootstrap());
+        Machine to = network.join(network.bootstrap());
+        List.of(from, to).forEach(Machine::becomeHiddenServer);
+        for (List<Machine> machines : List.of(network.floodfills, network.relays, List.of(from, to)))
+            machines.forEach(machine -> network.uplinkDelays.put(machine.endpoint, 25));
+        sender = from.host();
+        receiver = to.host();
+        network.run(20_000);
+        stream = sender.connect(receiver);
+    }
+
+    /** A window of 3 MiB, and tunnels that grew in two steps, took over twice as long. */
+    @Test
+    void itSoonFillsTheLineAndDrawsFewPaths() throws Refused {
+        int paths = sender.paths.size() + receiver.paths.size();
+
+        assertThat(millisUntilReceived(16)).isLessThan(6_500);
+        assertThat(millisUntilReceived(32))
+                .as("16 MiB more, which take the line 1.9 s")
+                .isLessThan(2_500);
+        assertThat(sender.paths.size() + receiver.paths.size() - paths).isLessThanOrEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 2", "true, 1", "true, 2"})
+    void itSurvivesTheDeathOfARelayOnItsPath(boolean inbound, int hop) throws Refused {
+        var _ = millisUntilReceived(8);
+        Tunnel tunnel = inbound
+                ? receiver.tunnels().inbound().getFirst()
+                : sender.callingTunnels().outbound().getFirst();
+
+        network.cutOff.add(((OwnedTunnel) tunnel).circuit.hops.get(hop).endpoint());
+
+        assertThat(millisUntilReceived(24)).isLessThan(15_000);
+        assertThat(sender.failures).isEmpty();
+        for (int i = 0; i < 24; i++) assertThat(receiver.received.get(i)).isEqualTo(piece(i));
+    }
+
+    private long millisUntilReceived(int pieces) throws Refused {
+        long began = network.now();
+        for (; receiver.received.size() < pieces && network.now() < began + 60_000; network.run(10)) {
+            while (stream.hasRoomFor(PIECE)) stream.send(new Message(piece(sent++)));
+        }
+        return network.now() - began;
+    }
+
+    private static byte[] piece(int number) {
+        byte[] bytes = new byte[PIECE];
+        new SplittableRandom(number).nextBytes(bytes);
+        return bytes;
+    }
+}
