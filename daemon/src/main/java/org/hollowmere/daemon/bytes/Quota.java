@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Quota {
     static final int MAX_STREAMS = 4096;
-    static final int MAX_WIDENING = 8 << 20;
+    static final int MAX_WIDENING = 16 << 20;
+
+    /** The fastest stream leaves this much for others. */
+    private static final int KEPT_FREE = 4 << 20;
+
     static final int MAX_HELD_IN_FIRST_WINDOWS = 4 << 20;
     static final int ROUTER_SHARES = 4;
 
@@ -27,12 +31,14 @@ final class Quota {
         this.maxHeld = maxHeld;
     }
 
+    /** It has memory for two destinations, whose windows are narrower if the heap is small. */
     static Quota forRouter(int sockets, long memoryBytes) {
-        int shares = Math.clamp(memoryBytes / (MAX_WIDENING + MAX_HELD_IN_FIRST_WINDOWS), 1, ROUTER_SHARES);
+        int shares = Math.clamp(memoryBytes / (MAX_WIDENING / 2 + MAX_HELD_IN_FIRST_WINDOWS), 1, 2);
+        int widening = Math.clamp(memoryBytes / shares - MAX_HELD_IN_FIRST_WINDOWS, MAX_WIDENING / 2, MAX_WIDENING);
         return new Quota(
                 null,
                 Math.min(sockets, ROUTER_SHARES * MAX_STREAMS),
-                shares * MAX_WIDENING,
+                shares * widening,
                 shares * MAX_HELD_IN_FIRST_WINDOWS);
     }
 
@@ -43,7 +49,11 @@ final class Quota {
     }
 
     Quota forDestination() {
-        return new Quota(this, maxStreams / ROUTER_SHARES, MAX_WIDENING, MAX_HELD_IN_FIRST_WINDOWS);
+        return new Quota(
+                this,
+                maxStreams / ROUTER_SHARES,
+                maxWidening / (maxHeld / MAX_HELD_IN_FIRST_WINDOWS),
+                MAX_HELD_IN_FIRST_WINDOWS);
     }
 
     int maxStreams() {
@@ -68,14 +78,20 @@ final class Quota {
 
     /**
      * Resizes a window's reservation beyond its initial size, from {@code had} bytes to at most {@code wanted}. The
-     * memory is reserved, so a large window can always be filled. No stream gets over a quarter of what is free, so
-     * some is left for the next.
+     * memory is reserved, so a large window can always be filled. Of the last {@link #KEPT_FREE}, no stream gets over a
+     * quarter, so some is left for the next.
      */
     int widen(int had, int wanted) {
-        int granted = Math.min(wanted, Math.max(had, (maxWidening - widening + had) / 4));
+        int free = maxWidening - widening + had;
+        int granted = Math.min(wanted, Math.max(had, Math.max(free / 4, free - KEPT_FREE)));
         if (whole != null) granted = whole.widen(had, granted);
         widening += granted - had;
         return granted;
+    }
+
+    /** Credit cannot be taken back, so connections that may never use theirs share a quarter of the memory. */
+    int roomForIdleCredit() {
+        return Math.max(0, maxWidening / 4 - widening) / 3;
     }
 
     /** Counts bytes held in initial windows. These are overcommitted, since a reader that keeps up holds nothing. */

@@ -11,7 +11,13 @@ final class ReceiveWindow {
     /** Both ends start with this much credit, so a small exchange needs no window update. */
     static final int FIRST = 64 << 10;
 
-    static final int WIDEST = 2 << 20;
+    static final int WIDEST = 12 << 20;
+
+    /** What a new connection is given while memory is plentiful, so that a page need not wait for credit. */
+    static final int OPENING = 1 << 20;
+
+    /** Credit that is held back cannot be in flight. */
+    private static final int MOST_HELD_BACK = 256 << 10;
 
     /** The window grows by this many bytes for each one read recently, to stay above the congestion window. */
     private static final int GROWTH = 3;
@@ -32,6 +38,10 @@ final class ReceiveWindow {
     private int unread;
     private int peerCredit = FIRST;
     private int widening;
+
+    /** What is left of the opening credit. */
+    private int opening;
+
     private int readSinceGrant;
     private long readRecently;
     private long halvedAt;
@@ -42,6 +52,11 @@ final class ReceiveWindow {
         this.quota = quota;
         this.reactor = reactor;
         halvedAt = reactor.now();
+    }
+
+    /** Before the first grant. */
+    void open() {
+        opening = Math.min(OPENING, quota.roomForIdleCredit());
     }
 
     boolean isEmpty() {
@@ -77,12 +92,14 @@ final class ReceiveWindow {
 
     /** Whether there is enough new credit to be worth a message of its own. */
     boolean isGrantDue() {
-        return readSinceGrant >= Math.max(FIRST / 2, (FIRST + widening) / 8) || assuredCredit() >= FIRST / 2;
+        return readSinceGrant >= Math.max(FIRST / 2, Math.min(MOST_HELD_BACK, (FIRST + widening) / 8))
+                || assuredCredit() >= FIRST / 2;
     }
 
     /** The credit to put in a message that is being sent. */
     int grant() {
         int wanted = readRecently < FIRST / 2 ? 0 : (int) Math.min(WIDEST - FIRST, GROWTH * readRecently);
+        wanted = Math.max(wanted, opening);
         widening = quota.widen(widening, Math.max(wanted, unread + peerCredit + assuredCredit() - FIRST));
         int credit = (FIRST + widening - unread - peerCredit) / ByteFrame.CREDIT_UNIT * ByteFrame.CREDIT_UNIT;
         peerCredit += credit;
@@ -111,6 +128,7 @@ final class ReceiveWindow {
         halvedAt += halvings * RECENT_HALF_LIFE_MILLIS;
         readRecently = (readRecently >> Math.min(halvings, Long.SIZE - 1)) + bytes;
         readSinceGrant += bytes;
+        if (readRecently < FIRST / 2) opening = Math.max(0, opening - bytes);
     }
 
     private void setUnread(int bytes) {

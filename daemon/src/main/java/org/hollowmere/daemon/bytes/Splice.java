@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.bytes;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.Timer;
@@ -15,13 +16,22 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
      */
     public static final long PAUSE_AFTER_REPLY_MILLIS = 50;
 
-    /** The proxy's replies to its client, for success and for failure. Only one is sent, once. */
-    public record Replies(byte[] connected, Function<Reason, byte[]> failed) {}
+    /**
+     * The proxy's replies to its client, for success and for failure. Only one is sent, once.
+     *
+     * @param onOutcome is told whether the peer accepted, even after {@link Splice#replyNow}
+     */
+    public record Replies(byte[] connected, Function<Reason, byte[]> failed, Consumer<Boolean> onOutcome) {
+        public Replies(byte[] connected, Function<Reason, byte[]> failed) {
+            this(connected, failed, _ -> {});
+        }
+    }
 
     private final LocalSocket socket;
     private final ByteStream stream;
     private final Timer pause;
     private @Nullable Replies owed;
+    private Consumer<Boolean> onOutcome;
     private boolean clientSpoke;
     private boolean done;
 
@@ -29,6 +39,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
         this.socket = socket;
         this.stream = stream;
         this.owed = owed;
+        onOutcome = owed == null ? _ -> {} : owed.onOutcome();
         pause = reactor.timer(this::onProgress);
         socket.handOver(this);
         socket.carryStream();
@@ -86,6 +97,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
 
     @Override
     public void onBroken(Reason reason) {
+        report(false);
         end();
         if (owed != null) socket.closeWith(owed.failed().apply(reason));
         else socket.reset();
@@ -117,11 +129,17 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
 
     private void pumpToSocket() throws IOException {
         if (!stream.isAccepted()) return;
+        report(true);
         replyNow();
         if (pause.isSet()) return;
         stream.drainTo(socket::write);
         socket.watchOutput(stream.hasUnread());
         if (stream.isAtEnd()) socket.shutOutputOnceSent();
+    }
+
+    private void report(boolean accepted) {
+        onOutcome.accept(accepted);
+        onOutcome = _ -> {};
     }
 
     private void end() {

@@ -37,7 +37,7 @@ final class ClientDestinations {
     private final ByteDestinations byteDestinations;
     private final Reactor reactor;
     private final Timer sweeper;
-    private final Map<Key, Entry> oldestFirst = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Key, Visitor> oldestFirst = new LinkedHashMap<>(16, 0.75f, true);
     private @Nullable ByteDestination spare;
     private long retired;
     private long bucketFullAt = Long.MIN_VALUE;
@@ -50,21 +50,21 @@ final class ClientDestinations {
         sweeper.after(SWEEP_MILLIS);
     }
 
-    ByteDestination visiting(Id site, byte[] login) throws Refused {
+    Visitor visiting(Id site, byte[] login) throws Refused {
         var key = new Key(site, HexFormat.of().formatHex(login));
         retireIfLeft(key);
-        Entry entry = oldestFirst.get(key);
-        if (entry == null) {
+        Visitor visitor = oldestFirst.get(key);
+        if (visitor == null) {
             long fullAt = Math.max(bucketFullAt, reactor.now()) + NEW_VISITOR_INTERVAL_MILLIS;
             if (fullAt > reactor.now() + NEW_VISITOR_BURST * NEW_VISITOR_INTERVAL_MILLIS) throw tooManyNewSites();
             if (oldestFirst.size() == MAX_DESTINATIONS && !dismissOne()) throw new Refused(Reason.NO_CAPACITY);
-            entry = new Entry(takeSpare());
+            visitor = new Visitor(takeSpare());
             bucketFullAt = fullAt;
-            oldestFirst.put(key, entry);
+            oldestFirst.put(key, visitor);
             keepSpare();
         }
-        entry.lastBusy = reactor.now();
-        return entry.byteDestination;
+        visitor.lastBusy = reactor.now();
+        return visitor;
     }
 
     /** Opens a spare destination now, so that the next new site need not wait for tunnels to be built. */
@@ -78,10 +78,11 @@ final class ClientDestinations {
 
     /** A half-closed stream can keep a destination open after its visitor has left. No later visit may come from it. */
     private void retireIfLeft(Key key) {
-        Entry entry = oldestFirst.get(key);
-        if (entry == null || entry.byteDestination.isInUse() || reactor.now() - entry.lastBusy < IDLE_MILLIS) return;
+        Visitor visitor = oldestFirst.get(key);
+        if (visitor == null || visitor.byteDestination.isInUse() || reactor.now() - visitor.lastBusy < IDLE_MILLIS)
+            return;
         oldestFirst.remove(key);
-        oldestFirst.put(new Key(key.site(), "retired " + retired++), entry); // No login, which is in hex, matches it.
+        oldestFirst.put(new Key(key.site(), "retired " + retired++), visitor); // No login, which is in hex, matches it.
     }
 
     private Refused tooManyNewSites() {
@@ -108,7 +109,7 @@ final class ClientDestinations {
     }
 
     private boolean dismissOne(Predicate<ByteDestination> mayGo) {
-        for (Iterator<Entry> each = oldestFirst.values().iterator(); each.hasNext(); ) {
+        for (Iterator<Visitor> each = oldestFirst.values().iterator(); each.hasNext(); ) {
             ByteDestination byteDestination = each.next().byteDestination;
             if (mayGo.test(byteDestination)) {
                 each.remove();
@@ -120,25 +121,16 @@ final class ClientDestinations {
     }
 
     private void sweep() {
-        for (Iterator<Entry> each = oldestFirst.values().iterator(); each.hasNext(); ) {
-            Entry entry = each.next();
-            if (entry.byteDestination.isInUse()) {
-                entry.lastBusy = reactor.now();
-            } else if (entry.byteDestination.isIdle() && reactor.now() - entry.lastBusy >= IDLE_MILLIS) {
+        for (Iterator<Visitor> each = oldestFirst.values().iterator(); each.hasNext(); ) {
+            Visitor visitor = each.next();
+            if (visitor.byteDestination.isInUse()) {
+                visitor.lastBusy = reactor.now();
+            } else if (visitor.byteDestination.isIdle() && reactor.now() - visitor.lastBusy >= IDLE_MILLIS) {
                 each.remove();
-                entry.byteDestination.close();
+                visitor.byteDestination.close();
             }
         }
         keepSpare();
         sweeper.after(SWEEP_MILLIS);
-    }
-
-    private static final class Entry {
-        final ByteDestination byteDestination;
-        long lastBusy;
-
-        Entry(ByteDestination byteDestination) {
-            this.byteDestination = byteDestination;
-        }
     }
 }

@@ -2,7 +2,6 @@ package org.hollowmere.daemon.socks;
 
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.core.wire.WireWriter;
 
 /**
  * A browser shows every SOCKS error as the same blank failure. So a failed connection to the HTTP port is reported as a
@@ -25,10 +24,7 @@ final class ErrorPage {
         String head =
                 "HTTP/1.1 502 Bad Gateway\r\nContent-Type: text/html; charset=utf-8\r\nCache-Control: no-store\r\n"
                         + "Connection: close\r\nContent-Length: " + page.length() + "\r\n\r\n";
-        return new WireWriter()
-                .bytes(SocksReply.SUCCEEDED.toBytes())
-                .bytes(Bytes.ascii(head + page))
-                .toBytes();
+        return Bytes.ascii(head + page);
     }
 
     private static String explain(Reason reason) {

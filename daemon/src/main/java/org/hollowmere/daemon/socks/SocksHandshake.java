@@ -8,7 +8,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.daemon.bytes.ByteDestination;
+import org.hollowmere.daemon.bytes.ByteStream;
 import org.hollowmere.daemon.bytes.HostName;
 import org.hollowmere.daemon.bytes.LocalSocket;
 import org.hollowmere.daemon.bytes.Ports;
@@ -132,8 +132,8 @@ final class SocksHandshake implements LocalSocket.Handler {
         }
         try {
             HostName name = HostName.parse(text);
-            ByteDestination byteDestination = clientDestinations.visiting(name.id(), login);
-            name.find(byteDestination, address -> call(byteDestination, address, port), reason -> fail(reason, port));
+            Visitor visitor = clientDestinations.visiting(name.id(), login);
+            name.find(visitor.byteDestination, address -> call(visitor, address, port), reason -> fail(reason, port));
         } catch (Malformed _) {
             fail(Reason.BAD_ADDRESS, port);
         } catch (Refused refused) {
@@ -141,23 +141,37 @@ final class SocksHandshake implements LocalSocket.Handler {
         }
     }
 
-    private void call(ByteDestination byteDestination, Address site, int port) {
-        var replies = new Splice.Replies(SocksReply.SUCCEEDED.toBytes(), reason -> failure(reason, port));
+    /**
+     * A client sends nothing before the reply, so waiting for the site to accept costs a round trip. That is spent only on
+     * a port that may well be closed, and where the reply's code is the only way to say so (Tor's optimistic data).
+     */
+    private void call(Visitor visitor, Address site, int port) {
+        byte[] succeeded = SocksReply.SUCCEEDED.toBytes();
         try {
-            Splice.call(socket, byteDestination.connect(site, new Ports(0, port)), replies, reactor);
+            ByteStream stream = visitor.byteDestination.connect(site, new Ports(0, port));
+            if (port == ErrorPage.HTTP_PORT) {
+                socket.send(succeeded);
+                Splice.call(socket, stream, new Splice.Replies(new byte[0], ErrorPage::of), reactor);
+                return;
+            }
+            var replies = new Splice.Replies(
+                    succeeded,
+                    reason -> SocksReply.of(reason).toBytes(),
+                    accepted -> visitor.onOutcome(port, accepted));
+            Splice splice = Splice.call(socket, stream, replies, reactor);
+            if (visitor.wasOpen(port)) visitor.byteDestination.whenFound(site, splice::replyNow);
         } catch (Refused refused) {
             fail(refused.reason(), port);
         }
     }
 
     private void fail(Reason reason, int port) {
-        socket.closeWith(failure(reason, port));
-    }
-
-    private static byte[] failure(Reason reason, int port) {
-        return port == ErrorPage.HTTP_PORT
-                ? ErrorPage.of(reason)
-                : SocksReply.of(reason).toBytes();
+        if (port == ErrorPage.HTTP_PORT) {
+            socket.send(SocksReply.SUCCEEDED.toBytes());
+            socket.closeWith(ErrorPage.of(reason));
+        } else {
+            fail(SocksReply.of(reason));
+        }
     }
 
     private void fail(SocksReply reply) {

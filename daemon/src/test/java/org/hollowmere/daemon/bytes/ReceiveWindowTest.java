@@ -58,6 +58,19 @@ class ReceiveWindowTest {
         }
     }
 
+    @Test
+    void connectionsThatNeverUseTheirOpeningCreditHoldAQuarterOfTheQuotaAtMost() {
+        var credits = new ArrayList<Integer>();
+        for (int i = 0; i < 100; i++) {
+            var window = new ReceiveWindow(quota, reactor);
+            window.open();
+            credits.add(window.grant());
+        }
+
+        assertThat(credits.getFirst()).isEqualTo(ReceiveWindow.OPENING);
+        assertThat(credits.stream().mapToInt(credit -> credit).sum()).isLessThanOrEqualTo(Quota.MAX_WIDENING / 4);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {500, 1_000, 4_000})
     void aShrinkingWindowKeepsABlockedPeerFromGivingUp(int bytesPerSecond) throws Exception {

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.daemon.bytes.FakeRouter.ONE_WAY_MILLIS;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.bytes.ByteDestination;
 import org.hollowmere.daemon.bytes.ByteStream;
 import org.hollowmere.daemon.bytes.FakeRouter;
+import org.hollowmere.daemon.bytes.Forwarder;
 import org.hollowmere.daemon.bytes.TcpApp;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.junit.jupiter.api.Test;
@@ -144,6 +150,58 @@ class SocksProxyTest {
         assertThat(bench.connect(port).write("\5\1\1").read(2)).isEqualTo("\5\377");
     }
 
+    @Test
+    void aPageTakesOneRoundTrip() throws IOException {
+        long start = bench.reactor.now();
+        TcpApp client = greet().write(request(site, ErrorPage.HTTP_PORT));
+        assertThat(code(client)).isEqualTo(SocksReply.SUCCEEDED);
+        client.write("GET /\n");
+        TcpApp served = server.accept();
+        assertThat(served.readLine()).isEqualTo("GET /");
+
+        served.write("x".repeat(100_000));
+
+        assertThat(client.read(100_000)).hasSize(100_000);
+        assertThat(bench.reactor.now() - start).isLessThan(3 * ONE_WAY_MILLIS);
+    }
+
+    @Test
+    void aBrowserThatHasSentItsRequestIsStillToldWhyItFailed() throws IOException, Refused {
+        TcpApp client =
+                greet().write(request(bench.site(FreePorts.next(), calls).revealText(), ErrorPage.HTTP_PORT));
+        assertThat(code(client)).isEqualTo(SocksReply.SUCCEEDED);
+
+        assertThat(client.write("GET /\n").readLine()).startsWith("HTTP/1.1 502");
+    }
+
+    @Test
+    void aPortThatWasOpenIsTakenToBeUntilItRefusesOnce() throws IOException, Refused {
+        var open = new AtomicBoolean(true);
+        ByteDestination fickle =
+                bench.byteDestinations.publish(bench.byteDestinations.newKeys(), new ByteDestination.Listener() {
+                    @Override
+                    public void onCall(ByteStream call) {
+                        var target = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port());
+                        if (open.get()) Forwarder.forward(call, List.of(target), new byte[0], bench.ports);
+                        else call.refuse(Reason.STREAM_CLOSED);
+                    }
+                });
+        bench.reactor.runUntil(fickle.destination()::isReady);
+        String request = request(fickle.destination().address().revealText());
+        assertThat(code(greet().write(request))).isEqualTo(SocksReply.SUCCEEDED);
+
+        open.set(false);
+
+        assertThat(code(greet().write(request))).isEqualTo(SocksReply.SUCCEEDED);
+        bench.reactor.runFor(4 * ONE_WAY_MILLIS);
+        assertThat(code(greet().write(request))).isEqualTo(SocksReply.CONNECTION_REFUSED);
+
+        open.set(true);
+        assertThat(code(greet().write(request))).isEqualTo(SocksReply.SUCCEEDED);
+        fickle.close();
+        assertThat(code(greet().write(request))).isEqualTo(SocksReply.HOST_UNREACHABLE);
+    }
+
     private TcpApp greet() throws IOException {
         TcpApp client = bench.connect(port).write("\5\1\0");
         assertThat(client.read(2)).isEqualTo("\5\0");
@@ -157,13 +215,19 @@ class SocksProxyTest {
     }
 
     private Address sourceOf(TcpApp client, String host) {
+        int before = calls.size();
         assertThat(code(client.write(request(host)))).isEqualTo(SocksReply.SUCCEEDED);
+        bench.reactor.runUntil(() -> calls.size() > before);
         return calls.getLast().peer();
     }
 
     /** Not the web's port, where a failure is a page. */
     private static String request(String host) {
-        return "\5\1\0\3" + (char) host.length() + host + "\0" + (char) 70;
+        return request(host, 70);
+    }
+
+    private static String request(String host, int port) {
+        return "\5\1\0\3" + (char) host.length() + host + "\0" + (char) port;
     }
 
     private static SocksReply code(TcpApp client) {
