@@ -25,9 +25,9 @@ import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.store.client.ChunkPipeline;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.rpc.Timeouts;
@@ -74,7 +74,7 @@ class UploadTest {
             newsroom.awaitCaughtUp();
 
             assertThat(newsroom.send(source, "again", FILE)).isEqualTo(2);
-            assertThat(chunksSent).hasValueLessThanOrEqualTo(CHUNKS + HostClient.WINDOW);
+            assertThat(chunksSent).hasValueLessThanOrEqualTo(CHUNKS + ChunkPipeline.LEAST_WINDOW);
             assertThat(newsroom.visit(source).read().notes()).isEmpty();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("again");

@@ -2,7 +2,6 @@ package org.hollowmere.newsroom.rpc;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.client.ChunkPipeline;
 import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A stream to one host for files, which believes nothing that it can check. For one thread at a time. */
 public final class HostClient implements AutoCloseable {
-    /** Enough chunks to keep a route busy, and few enough to arrive within a message's minute on a slow line. */
-    public static final int WINDOW = 8;
-
     private static final int STALL_CHECKS_PER_RETRY = 4;
 
     /** A host that serves has said that it does not have what was asked for. */
@@ -122,13 +119,10 @@ public final class HostClient implements AutoCloseable {
         stallTimeout = timeout;
     }
 
-    /** Makes requests {@code from} to {@code to}, exclusive, with {@link #WINDOW} of them in flight. */
+    /** Makes requests {@code from} to {@code to}, exclusive, with several in flight. */
     void pipeline(int from, int to, Requests requests, Step<HostChannel.Answer> onAnswer) throws IOException {
-        var inFlight = new ArrayDeque<HostChannel.Call>();
-        for (int next = from, answered = from; answered < to; answered++) {
-            while (next < to && inFlight.size() < WINDOW) inFlight.add(channel.send(requests.make(next++)));
-            onAnswer.accept(answered, await(inFlight.remove()));
-        }
+        var calls = new ChunkPipeline(from, to, index -> channel.send(requests.make(index)));
+        for (int index = from; index < to; index++) onAnswer.accept(index, await(calls.next()));
     }
 
     private HostChannel.Answer await(HostChannel.Call call) throws IOException {

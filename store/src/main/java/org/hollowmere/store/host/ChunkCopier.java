@@ -2,11 +2,11 @@ package org.hollowmere.store.host;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.hollowmere.store.client.ChunkPipeline;
 import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
@@ -20,10 +20,9 @@ import org.slf4j.LoggerFactory;
 /** Copies chunks from one other host, on a stream of its own, so that neither a letter nor catching up waits for files. */
 final class ChunkCopier implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger("store");
-    private static final int WINDOW = 8;
 
-    /** Windows of one record, before the next has its turn. */
-    private static final int WINDOWS_PER_TURN = 8;
+    /** Of one record, before the next has its turn. */
+    private static final int CHUNKS_PER_TURN = 128;
 
     private final Copier.Parts host;
     private final Peer peer;
@@ -103,20 +102,17 @@ final class ChunkCopier implements AutoCloseable {
 
     private boolean copy(Holding theirs) throws IOException {
         RecordId id = theirs.id();
-        for (int window = 0; window < WINDOWS_PER_TURN; window++) {
-            Holding ours = host.shelf().read(holdings -> holdings.holding(id));
-            int end = Math.min(theirs.chunks(), ours.chunks() + WINDOW);
-            if (ours.whole() || ours.version() != theirs.version() || ours.chunks() >= end) return window > 0;
-            hasAll = false;
-            var calls = new ArrayDeque<HostChannel.Call>();
-            for (int index = ours.chunks(); index < end; index++) calls.add(peer.send(new Request.GetChunk(id, index)));
-            for (int index = ours.chunks(); index < end; index++) {
-                byte[] chunk = peer.await(calls.remove(), Response.Chunk.class).bytes();
-                Holding now =
-                        host.bulk().put(id, index, chunk, peer.admission(chunk.length), theirs.keepsChunksUntil());
-                peer.checkTaken(List.of(now));
-                if (now.whole()) return true;
-            }
+        Holding ours = host.shelf().read(holdings -> holdings.holding(id));
+        int end = Math.min(theirs.chunks(), ours.chunks() + CHUNKS_PER_TURN);
+        if (ours.whole() || ours.version() != theirs.version() || ours.chunks() >= end) return false;
+        hasAll = false;
+        var calls = new ChunkPipeline(ours.chunks(), end, index -> peer.send(new Request.GetChunk(id, index)));
+        for (int index = ours.chunks(); index < end; index++) {
+            byte[] chunk = peer.await(calls.next(), Response.Chunk.class).bytes();
+            Holding now = host.bulk().put(id, index, chunk, peer.admission(chunk.length), theirs.keepsChunksUntil());
+            peer.checkTaken(List.of(now));
+            // The record may have gone, or another host may be giving its chunks faster.
+            if (now.whole() || now.chunks() <= index || now.chunks() > index + ChunkPipeline.LEAST_WINDOW) break;
         }
         return true;
     }

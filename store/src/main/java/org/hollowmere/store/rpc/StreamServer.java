@@ -84,7 +84,12 @@ public final class StreamServer {
         }
 
         boolean isBlocked() {
-            return !unsent.isEmpty() || responseBytes >= budget.window;
+            return !unsent.isEmpty() || unborrowedBytes() >= budget.window;
+        }
+
+        /** What a fast stream has on loan takes nothing from the other callers. */
+        long unborrowedBytes() {
+            return Math.max(0, responseBytes - stream.borrowedBytes());
         }
     }
 
@@ -181,7 +186,7 @@ public final class StreamServer {
     /** Requests take memory too until they are answered, but are the caller's doing only while it blocks its stream. */
     private void charge(Caller caller) {
         Budget budget = caller.budget;
-        long charge = caller.responseBytes + (caller.isBlocked() ? caller.requestBytes : 0);
+        long charge = caller.unborrowedBytes() + (caller.isBlocked() ? caller.requestBytes : 0);
         budget.used += charge - caller.charge;
         caller.charge = charge;
         long now = clock.getAsLong();
