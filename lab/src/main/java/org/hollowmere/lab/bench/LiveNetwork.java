@@ -117,15 +117,15 @@ public final class LiveNetwork implements AutoCloseable {
         }
     }
 
-    /** Runs a program in the place of a router that is not running, and returns the last line that it prints. */
-    public String visit(PlannedRouter place, Class<?> main, List<String> jvmOptions)
+    /** Runs a program in the place of a router that is not running, and returns the lines that it prints. */
+    public List<String> visit(PlannedRouter place, Class<?> main, List<String> jvmOptions)
             throws IOException, InterruptedException {
         Path log = Files.createDirectories(home(place)).resolve(Disks.LOG);
         Files.deleteIfExists(log);
         Process process = launcher.start(jvmOptions, main, place.index(), home(place), share.scratch());
         try {
             if (process.waitFor() != 0) throw new IOException(Files.readString(log));
-            return Files.readAllLines(log).getLast();
+            return Files.readAllLines(log);
         } finally {
             process.destroyForcibly();
         }

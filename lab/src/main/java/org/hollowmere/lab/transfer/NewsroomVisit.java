@@ -3,8 +3,11 @@ package org.hollowmere.lab.transfer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
@@ -56,12 +59,18 @@ public final class NewsroomVisit {
     private static double send(HostGroup hosts, Payload payload, long began) throws Problem, IOException {
         var keys = new SourceKeys(hosts.newsroom(), Seed.generate(new SecureRandom()));
         var seconds = new CompletableFuture<Double>();
-        SourceSession.Sent sent = new SourceSession(hosts, hosts.viewDirectory(1), keys)
-                .send(
-                        "A file.",
-                        List.of(payload),
-                        Upload.ProgressListener.NONE,
-                        _ -> seconds.complete(Trial.secondsSince(began)));
+        var steps = new LinkedHashMap<String, String>();
+        Consumer<String> reached = step ->
+                steps.computeIfAbsent(step.toLowerCase(Locale.ROOT), _ -> Table.text(Trial.secondsSince(began)));
+        reached.accept("joined");
+        var visit = new SourceSession(hosts, hosts.viewDirectory(1), keys);
+        reached.accept("roster");
+        SourceSession.Sent sent = visit.send(
+                "A file.",
+                List.of(payload),
+                (stage, _, _) -> reached.accept(stage.name()),
+                _ -> seconds.complete(Trial.secondsSince(began)));
+        System.out.println("the tip's steps, in seconds from its start: " + steps);
         if (!sent.isConfirmed()) throw new IOException(sent.describe());
         return seconds.join();
     }

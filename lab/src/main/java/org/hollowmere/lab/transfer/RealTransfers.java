@@ -89,11 +89,16 @@ record RealTransfers(LiveNetwork network, Cast cast, Set<Via> vias, Duration lim
                 messages.toMailbox(Files.readString(mailHosts().token()).strip());
             case SOCKS -> tcp.bySocks(network.home(pair.sender()), network.socks(pair.receiver()));
             case SAM -> tcp.bySam(network.sam(pair.sender()), network.sam(pair.receiver()));
-            case TIP, DESK ->
-                Double.parseDouble(network.visit(
-                        via == Via.TIP ? cast.source() : cast.desk(),
-                        NewsroomVisit.class,
-                        NewsroomVisit.jvmOptions(via, payload)));
+            case TIP, DESK -> visit(via, payload);
         };
+    }
+
+    private double visit(Via via, Payload payload) throws IOException, InterruptedException {
+        List<String> lines = network.visit(
+                via == Via.TIP ? cast.source() : cast.desk(),
+                NewsroomVisit.class,
+                NewsroomVisit.jvmOptions(via, payload));
+        lines.subList(0, lines.size() - 1).forEach(table::remark);
+        return Double.parseDouble(lines.getLast());
     }
 }
