@@ -51,6 +51,9 @@ final class Liveness {
     /** Keepalive and idle timers are rounded down to a multiple of this, so that many links share one wake-up. */
     private static final int GRID_MILLIS = 500;
 
+    /** For so long before such a time, keepalives leave in any turn that happens anyway. */
+    static final int SLACK_MILLIS = 100;
+
     private final boolean dialler;
     private long heardAt;
     private long sentAt;
@@ -130,7 +133,8 @@ final class Liveness {
     }
 
     long keepaliveAt(boolean quiet) {
-        return onGrid(sentAt + (dialler || quiet ? SLOW_KEEPALIVE_MILLIS : RESPONDER_KEEPALIVE_MILLIS));
+        int interval = dialler || quiet ? SLOW_KEEPALIVE_MILLIS : RESPONDER_KEEPALIVE_MILLIS;
+        return onGrid(sentAt + SLACK_MILLIS + interval) - SLACK_MILLIS;
     }
 
     long forgetAt() {

@@ -6,13 +6,26 @@ public final class Timer {
     final Runnable action;
     int index = -1;
 
+    /** How much sooner than its deadline it may fire. */
+    int slack;
+
     Timer(Timers timers, Runnable action) {
         this.timers = timers;
         this.action = action;
     }
 
     public void at(long deadline) {
-        timers.schedule(this, deadline);
+        between(deadline, deadline);
+    }
+
+    /**
+     * Fires by {@code latest}, or from {@code earliest} on in a turn that happens anyway, as Linux's timers with slack do.
+     * A wake-up costs more than most of what is done in one.
+     */
+    public void between(long earliest, long latest) {
+        assert earliest <= latest;
+        slack = Math.toIntExact(latest - earliest);
+        timers.schedule(this, latest);
     }
 
     public void after(long delay) {

@@ -55,7 +55,7 @@ public final class Timers {
      */
     public long run() {
         for (long left = MAX_ACTIONS_PER_TURN + 16L * (size + deferred.size()); left > 0; left--) {
-            if (size > 0 && deadlines[0] <= now) {
+            if (size > 0 && deadlines[0] - heap[0].slack <= now) {
                 Timer due = heap[0];
                 remove(due);
                 due.action.run();

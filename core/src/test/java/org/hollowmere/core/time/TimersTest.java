@@ -86,4 +86,20 @@ class TimersTest {
         timers.advance(5);
         assertThat(timers.now()).isEqualTo(10);
     }
+
+    @Test
+    void aTimerWithSlackAsksForItsLatestTimeAndFiresInAnyTurnFromItsEarliest() {
+        var clock = new Timers(0);
+        Timer timer = clock.timer(() -> {});
+        timer.between(100, 130);
+
+        clock.advance(99);
+        assertThat(clock.run()).isEqualTo(130);
+        clock.advance(100);
+        assertThat(clock.run()).isEqualTo(Timers.NEVER);
+
+        timer.at(130);
+        clock.advance(129);
+        assertThat(clock.run()).isEqualTo(130);
+    }
 }
