@@ -23,8 +23,8 @@ cache_is_current() {
 make_cache() {
     cache_is_current && return
     echo "hollowmere: making the start-up cache (once), so that later starts are faster" >&2
-    rm -f "$cache"
-    "$root/daemon/jvm/make-cache" "$cache" "$JAVA_HOME/bin/java" "@$root/daemon/jvm/router.options" \
+    rm -f "${cache%/*}"/*.jsa
+    "$root/daemon/jvm/make-cache" "${cache%/*}" "$JAVA_HOME/bin/java" "@$root/daemon/jvm/router.options" \
         "${properties[@]}" -cp "$daemon_classpath" >"$cache.log" 2>&1 || rm -f "$cache"
     cache_inputs >"$cache.inputs"
 }
