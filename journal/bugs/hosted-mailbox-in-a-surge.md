@@ -1,13 +1,18 @@
-# In a surge, a mailbox with hosts is read too slowly, and says that its hosts are away
+# In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts
 
     Findings: new
     Status: open
-    Test: verify/promises/router
+    Test: verify/promises/router/record surge
 
-`verify/promises/router/record surge --seed 43002` broke R30 129 times and R22 656 times: mail confirmed as `stored` had not been shown when the run ended. It also broke R15, with 154 answers of `mailbox_unavailable`
-while the hosts were up, and R13, R16 and R45.
+R45 is broken: 226 of 2,241 ordinary messages failed with seed 31101, to plain destinations as well as to mailboxes. Each failure is explicit and true, and nothing confirmed is lost.
 
-**Likely cause, not shown.** Each message crosses the mailbox's 2 Mbit/s line three times to reach the hosts, and a backlog comes back at 256 KiB a round trip, from each host. The run ended at the first pause in the acks,
-so the mail may only have been unread. Nobody read the hosts afterwards, so a loss is not ruled out. The run now waits, for the same 60 s at most, until all is read. That does nothing for the other rules.
+**How it first showed.** With seed 43002 it broke R30 129 times and R22 656 times: mail confirmed as `stored` had not been shown when the run ended. It also broke R15, with 154 answers of `mailbox_unavailable`
+while the hosts were up, and R13, R16 and R45. That run ended at the first pause in the acks, and nobody read the hosts afterwards.
 
-**To try.** Fetch a page's bodies from one host, and only their digests from the others. Admit mail at the rate at which the line carries three copies.
+**No loss has been found since.** The run now waits, for the same 60 s at most, until all is read. In five runs with seed 31101, one of them before any cure, every confirmed message was read.
+[The false refusals](hosted-mailbox-refuses-while-hosts-serve.md) are fixed, and the [calls to hosts are far fewer](../decisions/hosted-mail-on-a-thin-line.md). Only R45 is left.
+
+**What is known.** On a router with ten of the surge's destinations, the calls to hosts move at 2 to 4 kB a second, held back mostly by the `line`, and two copies of the mail need about 5.
+With the plan's restarts left out, R45 is kept, though only just. With them, the surge's own deliveries fall by half too, so the whole network carries less. Why was not traced. Nor was it run with restarts and one copy.
+
+**To try.** Give a destination's conversations the router's line before other destinations' transfers. Send one copy, and let that host pass it on.

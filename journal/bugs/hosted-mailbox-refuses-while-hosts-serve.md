@@ -25,3 +25,4 @@ In `surge`, a reader's `open` waited for the notes, on one stream with pages of 
 - An `ack` is answered after 52 s at most, while its write goes on. Behind another, it could have waited for 100 s.
 
 **Tests.** `shortMailDoesNotWaitForLongWritesThatAreHeldUp`, `aFullLineIsNotBlamedOnTheHosts` and `noPieceOfAShortCallIsLongEnoughToCountAsATransfer`.
+The plan `clocks` then kept every rule with the same seed, though the streams' congestion control had been replaced meanwhile too.

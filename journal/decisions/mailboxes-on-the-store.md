@@ -49,6 +49,8 @@ None of these was built. Each fell to an argument, which is given so that it can
 
 ## Measured
 
+[Later figures](hosted-mail-on-a-thin-line.md) replace these.
+
 | what | result |
 | --- | --- |
 | The six plans that broke R30, seed 43002, before the second reader's fixes | `storm`, `half`, `clocks` and `dead-bootstrap` kept every rule. `nat` kept R30, and broke R14 once, with 150 kB to a mailbox. [`surge` broke six rules, R30 among them](../bugs/hosted-mailbox-in-a-surge.md) |
@@ -62,4 +64,4 @@ None of these was built. Each fell to an argument, which is given so that it can
 - A backlog is read at 256 KiB a round trip, since each page names the next.
 - A reader waits for all keys to be fetched: 24 bytes each.
 - One copy still checks its whole file at each start, and a damaged index now needs `salvage`, where it was mended in place.
-- A token cannot be revoked.
+- A revoked token's mail stays until it is read, and its holder keeps the room for keys and tombstones.
