@@ -15,4 +15,7 @@ while the hosts were up, and R13, R16 and R45. That run ended at the first pause
 **What is known.** On a router with ten of the surge's destinations, the calls to hosts move at 2 to 4 kB a second, held back mostly by the `line`, and two copies of the mail need about 5.
 With the plan's restarts left out, R45 is kept, though only just. With them, the surge's own deliveries fall by half too, so the whole network carries less. Why was not traced. Nor was it run with restarts and one copy.
 
+**A burst can still stall by itself.** Over 12 KiB waiting on one stream are a long write, and so may be a transfer. In three of five runs, one or two streams waited over 18 s before the surge had begun.
+One case was traced, on a draft of the next admission: two such writes had no answer for 30 s, and the destination was held back by `relays` throughout, while its short calls took under a second. So the window for transfers seems to recover too slowly. Short mail was not held up.
+
 **To try.** Give a destination's conversations the router's line before other destinations' transfers. Send one copy, and let that host pass it on.
