@@ -48,6 +48,12 @@ public interface Stream {
         return Receipt.ACKNOWLEDGED;
     }
 
+    /**
+     * Says whether the application is waiting for its receipts, as it is taken to be. If not, the receipt for a short reply
+     * may wait some seconds for the peer's next message. The reply itself arrives as soon as any message does.
+     */
+    default void setAwaitingReceipts(boolean awaiting) {}
+
     /** Accepts no more messages, and ends the stream in both directions once each accepted one has an outcome. */
     void close();
 

@@ -124,6 +124,26 @@ class FaultSearchTest {
         assertThat(world.ledger.letters).allMatch(letter -> letter.delivered);
     }
 
+    /** Most messages, replies among them, are answered at once by an application that awaits no receipts. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void thePromiseHoldsForRepliesThatAwaitNoReceipt(long seed) {
+        boolean endsAreWell = seed % 3 != 0;
+        FakeNetwork world = hostile(seed, endsAreWell ? 0.05 : 0.3);
+        List<FakeDestination> sites = populate(world);
+        while (world.now() < TRAFFIC_MILLIS / 2) {
+            sites.forEach(destination -> destination.app().replyShare = 0.7);
+            act(world, sites, !endsAreWell);
+            if (world.chance(0.02)) killTunnel(world, pick(world, sites));
+            if (!endsAreWell && world.chance(0.03)) strike(world, pick(world, sites));
+        }
+        sites.forEach(destination -> destination.app().replyShare = 0);
+        world.run(200_000);
+
+        world.ledger.assertAllSettled();
+        if (endsAreWell) assertThat(world.ledger.letters).allMatch(letter -> letter.delivered);
+    }
+
     private static FakeNetwork hostile(long seed, double worstLoss) {
         var world = new FakeNetwork(seed, seed % 2 == 0 ? 20 : 500);
         world.loss = world.random.nextDouble(worstLoss);

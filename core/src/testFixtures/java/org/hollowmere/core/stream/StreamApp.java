@@ -19,6 +19,9 @@ final class StreamApp implements StreamListener {
     Consumer<Stream> onRoom = _ -> {};
     Consumer<Stream> onMessage = _ -> {};
 
+    /** Of the messages, which it acknowledges at once, with a short reply whose receipt it does not await. */
+    double replyShare;
+
     private final FakeNetwork world;
     private final FakeDestination destination;
     private final Map<Stream, State> states = new LinkedHashMap<>();
@@ -132,6 +135,11 @@ final class StreamApp implements StreamListener {
         state.source = letter.stream;
         state.unacknowledged.add(letter);
         if (destination.ackMillis >= 0) world.after(destination.ackMillis, () -> call(() -> acknowledge(stream, seq)));
+        if (world.chance(replyShare)) {
+            stream.setAwaitingReceipts(false);
+            acknowledge(stream, seq);
+            trySend(stream, 20);
+        }
         onMessage.accept(stream);
     }
 

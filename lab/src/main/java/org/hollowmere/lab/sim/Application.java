@@ -172,6 +172,7 @@ final class Application {
 
         /** A byte stream shows its application no receipts, so the receiver has to write back. */
         private void answer(Stream stream) {
+            stream.setAwaitingReceipts(false);
             try {
                 if (stream.hasRoomFor(ANSWER_BYTES)) stream.send(new Message(new byte[ANSWER_BYTES]));
             } catch (Refused e) {

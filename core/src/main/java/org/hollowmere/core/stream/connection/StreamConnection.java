@@ -169,7 +169,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     @Override
     public void ack(long seq) {
         if (ended || streamSender == null || !receiveBuffer.acknowledge(seq, env.now())) return;
-        streamSender.oweReceipt();
+        streamSender.onAcknowledgedByApplication();
         wake();
     }
 
@@ -180,12 +180,18 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     }
 
     @Override
+    public void setAwaitingReceipts(boolean awaiting) {
+        if (streamSender != null) streamSender.setAwaitingReceipts(awaiting || closing);
+    }
+
+    @Override
     public Receipt deliveredAs() {
         return deliveredAs;
     }
 
     @Override
     public void close() {
+        setAwaitingReceipts(true);
         closing = true;
         wake();
     }
@@ -358,7 +364,8 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     private void countBacklog() {
         int opening = streamSender == null || !streamSender.session().isEstablished() ? Admission.OPENING_BYTES : 0;
         int unsent = sendBuffer.hasFragment() ? sendBuffer.backlogBytes() + opening : 0;
-        int inTransit = sendBuffer.inTransitBytes() > 0 ? sendBuffer.inTransitBytes() + opening : 0;
+        boolean underWay = sendBuffer.inTransitBytes() > 0 && (streamSender == null || !streamSender.hasPatientReply());
+        int inTransit = underWay ? sendBuffer.inTransitBytes() + opening : 0;
         boolean competes = streamSender == null ? !sendBuffer.isStalled() : streamSender.competesForTunnels();
         admission.update(
                 sendBuffer.nextMessageBytes(),

@@ -26,6 +26,13 @@ public final class PendingAcks {
     private final ReplayWindow received;
     private final ReceiveBuffer receiveBuffer;
     private long dueAt = Timers.NEVER;
+    /** When an ACK is due that was asked for {@link Ask#LATER}, unless a message takes it along. */
+    private long laterAt = Timers.NEVER;
+
+    /** Whether the last datagram that wanted an ACK asked for it later. */
+    private boolean peerIsPatient;
+
+    private boolean owesAwaitedReceipt;
     private long sentAt = Long.MIN_VALUE;
     private int doubledAnswers;
     private boolean full;
@@ -43,7 +50,17 @@ public final class PendingAcks {
     }
 
     public long dueAt() {
-        return dueAt;
+        return Math.min(dueAt, laterAt);
+    }
+
+    /** Whether the next ACK has a receipt for which the peer would soon ask again. */
+    public boolean owesAwaitedReceipt() {
+        return owesAwaitedReceipt;
+    }
+
+    public void oweReceipt(long now) {
+        owesAwaitedReceipt |= !peerIsPatient;
+        if (!peerIsPatient || laterAt == Timers.NEVER) oweBy(now);
     }
 
     /** Whether an ACK is due that the peer wants on two routes. */
@@ -58,6 +75,14 @@ public final class PendingAcks {
             latest = counter;
             latestAt = now;
             if (cloves.wantsAnswer()) oldestUnreported = Math.min(oldestUnreported, counter);
+        }
+        if (cloves.wantsAnswer()) {
+            // Unless it was overtaken, by a datagram whose sender does wait.
+            peerIsPatient = cloves.ask() == Ask.LATER && fate == ReceiveBuffer.Fate.NEW && counter >= received.newest();
+            if (peerIsPatient) {
+                laterAt = Math.min(laterAt, now + Ask.LATER_MILLIS);
+                return;
+            }
         }
         if (!cloves.wantsAnswer() || (cloves.ask() == Ask.TWICE && fate == ReceiveBuffer.Fate.KNOWN)) return;
         if (acksQueuing && fate == ReceiveBuffer.Fate.KNOWN && now < sentAt + CROSSING_MILLIS) return;
@@ -75,7 +100,7 @@ public final class PendingAcks {
         int top = (int) received.newest() + 1;
         if (top == 0 && !full) return null;
         int oldest = Math.min(oldestUnreported, Math.min(oldestReportedOnce, oldestReportedTwice));
-        int span = dueAt == Timers.NEVER ? 1 : Math.clamp((long) top - oldest, 1, GarlicSession.REPLAY_WINDOW);
+        int span = dueAt() == Timers.NEVER ? 1 : Math.clamp((long) top - oldest, 1, GarlicSession.REPLAY_WINDOW);
         byte[] bitmap = new byte[Math.ceilDiv(span, 8 * Ack.WORD) * Ack.WORD];
         for (int bit = 0; bit < 8 * bitmap.length; bit++) {
             if (received.has(top - 1 - bit)) bitmap[bit / 8] |= (byte) (1 << (bit % 8));
@@ -93,8 +118,10 @@ public final class PendingAcks {
     }
 
     public void onSent(long now) {
-        if (dueAt == Timers.NEVER) return;
+        if (dueAt() == Timers.NEVER) return;
         sentAt = now;
+        laterAt = Timers.NEVER;
+        owesAwaitedReceipt = false;
         dueAt = Timers.NEVER;
         full = false;
         doubledAnswers = receiveBuffer.receipts() < receiveBuffer.handedOver() ? Math.max(0, doubledAnswers - 1) : 0;

@@ -114,7 +114,8 @@ final class DatagramWriter {
 
     private byte[] seal(Route route, Cloves cloves, List<Slice> slices) {
         if (!cloves.leases().isEmpty()) replyLeases.onSent(session.counter());
-        lossDetector.add(session.counter(), route, slices, cloves.wantsAnswer());
+        if (cloves.ask() == Ask.LATER) lossDetector.addPatientReply(session.counter(), route, slices);
+        else lossDetector.add(session.counter(), route, slices, cloves.wantsAnswer());
         return session.seal(cloves.toBytes());
     }
 }

@@ -13,10 +13,12 @@ import org.hollowmere.core.stream.schedule.StreamEnvironment;
 import org.hollowmere.core.stream.schedule.StreamRtt;
 import org.hollowmere.core.stream.send.SendBuffer.Slice;
 import org.hollowmere.core.stream.wire.Ack;
+import org.hollowmere.core.stream.wire.Cloves.Ask;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Lane;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks a stream's unacknowledged datagrams and detects loss, after RFC 9002. Every transmission has its own counter,
@@ -80,6 +82,12 @@ final class LossDetector {
     private final StreamRtt roundTrip = new StreamRtt();
     private final ArrayList<Sent> sent = new ArrayList<>(2);
     private int awaited;
+    /**
+     * A reply that asked for its ACK {@link Ask#LATER}, and is the last datagram sent. It is the only one with a receipt
+     * that the peer awaits, so the peer asks again if it is lost (Birrell and Nelson's implicit acknowledgements).
+     */
+    private @Nullable Sent patientReply;
+
     private int settledSlices;
     private long countedAt;
     private int timeouts;
@@ -123,7 +131,26 @@ final class LossDetector {
     }
 
     long checkAt() {
-        return checkAt;
+        return Math.min(checkAt, patienceEndsAt());
+    }
+
+    boolean hasPatientReply() {
+        return patientReply != null;
+    }
+
+    void addPatientReply(int counter, Route route, List<Slice> slices) {
+        add(counter, route, slices, false);
+        patientReply = sent.getLast();
+    }
+
+    /** Queues the reply again. That must come before any other datagram, whose ACK would hide its loss from the peer. */
+    void endPatience() {
+        if (patientReply != null) patientReply.slices.forEach(sendBuffer::onLost);
+        patientReply = null;
+    }
+
+    private long patienceEndsAt() {
+        return patientReply == null ? Timers.NEVER : patientReply.at + Ask.LATER_MILLIS + 2 * timeoutMillis();
     }
 
     /** Whether the peer recently refused fragments for lack of memory, and has accepted none since. */
@@ -143,6 +170,7 @@ final class LossDetector {
     }
 
     void add(int counter, Route route, List<Slice> slices, boolean wantsAnswer) {
+        endPatience();
         forgetSurplus();
         var datagram = new Sent(counter, route, env.now(), round, slices, wantsAnswer);
         sent.add(datagram);
@@ -169,6 +197,7 @@ final class LossDetector {
             if (!datagram.slices.isEmpty() && datagram.at >= peerFullAt) peerFullAt = Long.MIN_VALUE;
             datagram.route.onArrived(datagram.counter, now);
             datagram.slices.forEach(sendBuffer::onArrived);
+            if (datagram == patientReply) patientReply = null;
             routes.onWorked(datagram.route);
             datagram.flights.forEach(Flight::onAcknowledged);
             if (!datagram.flights.isEmpty()) peer.get().onArrived(datagram.route.lease);
@@ -194,6 +223,7 @@ final class LossDetector {
     /** Declares overdue datagrams lost. Returns whether there was a timeout. */
     boolean expire() {
         long now = env.now();
+        if (now >= patienceEndsAt()) endPatience();
         if (now < checkAt) return false;
         long queueDelay = env.load().queueDelayMillis();
         boolean timedOut = false;
@@ -244,7 +274,10 @@ final class LossDetector {
     boolean takeBackAnswer(Predicate<Route> suspected) {
         if (sent.isEmpty()) return false;
         Sent last = sent.getLast();
-        if (last.judged || last.awaited || !last.slices.isEmpty() || !suspected.test(last.route)) return false;
+        if (last.judged
+                || last.awaited
+                || (!last.slices.isEmpty() && last != patientReply)
+                || !suspected.test(last.route)) return false;
         last.judged = true;
         return env.now() - last.at < SendScheduler.NACK_MILLIS;
     }
@@ -253,6 +286,7 @@ final class LossDetector {
         sent.forEach(this::stopAwaiting);
         sent.clear();
         sent.trimToSize();
+        patientReply = null;
         settledSlices = 0;
     }
 

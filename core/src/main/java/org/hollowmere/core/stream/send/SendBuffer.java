@@ -150,6 +150,16 @@ public final class SendBuffer {
         return waiting.isEmpty();
     }
 
+    /** Whether it holds one message, which costs little to keep or to send twice. */
+    boolean holdsOneShortMessage() {
+        return waiting.size() == 1 && waiting.element().size <= Fragment.MAX_BYTES / 2;
+    }
+
+    /** Its receipt may take so much longer, through no fault of the peer's. */
+    void allowDelay(long millis) {
+        holding.keepUntil(env.now() + credit.firstMillis + millis);
+    }
+
     /** What its messages count against the budget. */
     int bytes() {
         return bytes;

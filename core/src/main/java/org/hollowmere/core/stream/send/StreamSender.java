@@ -106,6 +106,7 @@ public final class StreamSender implements Sender {
     /** The counter of the datagram that brought the peer's newest reply leases. */
     private int replyLeasesCounter = -1;
 
+    private boolean receiptsAwaited = true;
     private boolean heardFromPeer;
     private boolean peerJustStarted;
     private boolean fragmentsStranded;
@@ -294,7 +295,21 @@ public final class StreamSender implements Sender {
         probeTimer.onDelivered();
     }
 
-    public void oweReceipt() {
+    public void onAcknowledgedByApplication() {
+        pendingAcks.oweReceipt(env.now());
+    }
+
+    public void setAwaitingReceipts(boolean awaiting) {
+        receiptsAwaited = awaiting;
+        if (awaiting && hasPatientReply()) owner.wake();
+    }
+
+    /** Whether its only message has presumably arrived, and the peer's next will say so. */
+    public boolean hasPatientReply() {
+        return lossDetector.hasPatientReply();
+    }
+
+    private void oweReceipt() {
         pendingAcks.oweBy(env.now());
     }
 
@@ -390,7 +405,8 @@ public final class StreamSender implements Sender {
         // not.
         boolean quiet =
                 !lossDetector.isAwaiting() && (!sendBuffer.hasFragment() || (fragmentsStranded && mayBeKnownToPeer()));
-        probeTimer.onTimeout(quiet, !sendBuffer.isEmpty(), lossDetector.timeoutMillis());
+        probeTimer.onTimeout(quiet, !sendBuffer.isEmpty() && !hasPatientReply(), lossDetector.timeoutMillis());
+        if (receiptsAwaited || isAnswerDue() || isProbeDue() || sendBuffer.hasFragment()) lossDetector.endPatience();
         if (isAnswerDue()) scheduler.requestAnswer(this);
         if (hasData() || isProbeDue()) enqueue();
         else if (sendBuffer.isEmpty()) leaveQueue();
@@ -580,13 +596,26 @@ public final class StreamSender implements Sender {
         if (asks && lossDetector.timeouts() > 0) ask = Ask.AGAIN;
         else if (duplicated) ask = Ask.TWICE;
         else if (asks && slices.isEmpty()) ask = Ask.ONCE;
+        else if (asks && second == null && mayBePatient()) ask = Ask.LATER;
+        if (ask == Ask.LATER) sendBuffer.allowDelay(Ask.LATER_MILLIS);
         transmit(route, ack, ask, slices);
         if (second != null) {
             second.lastUsed = env.now();
             transmit(second, ack, duplicated ? ask : null, duplicated ? slices : List.of());
         }
         pendingAcks.onSent(env.now());
-        if (asks) probeTimer.onAsked(!slices.isEmpty());
+        if (asks && ask != Ask.LATER) probeTimer.onAsked(!slices.isEmpty());
+    }
+
+    /** Such a reply takes no part of any window, so it is not for a congested network. */
+    private boolean mayBePatient() {
+        return !receiptsAwaited
+                && pendingAcks.owesAwaitedReceipt()
+                && sendBuffer.holdsOneShortMessage()
+                && !lossDetector.isAwaiting()
+                && !lossDetector.isPeerFull()
+                && !probeTimer.isDue()
+                && !env.load().isCongested();
     }
 
     private @Nullable Route secondRoute(Route first, Copy copy, Need ackNeeds) {
@@ -606,7 +635,7 @@ public final class StreamSender implements Sender {
             route.tunnel.send(route.lease, datagram.bytes(), datagram.tag());
         }
         scheduler.onSent(this, route.nackTarget, bytes);
-        if (slices.isEmpty() && ask == null) return;
+        if ((slices.isEmpty() && ask == null) || ask == Ask.LATER) return;
         lossDetector.chargeWindows(lane, bytes);
         if (queue != null) scheduler.charge(queue, bytes);
     }

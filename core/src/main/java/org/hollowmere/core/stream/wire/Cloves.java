@@ -46,7 +46,11 @@ public record Cloves(
          */
         TWICE,
         /** An earlier datagram was not acknowledged, possibly because the ACK's route is dead. */
-        AGAIN
+        AGAIN,
+        /** This reply's ACK and receipt may wait for the next message, for up to {@link #LATER_MILLIS}. */
+        LATER;
+
+        public static final long LATER_MILLIS = 8_000;
     }
 
     /**
