@@ -206,8 +206,7 @@ public final class CircuitManager {
             List<RelayList.Entry> own,
             PathSelector.Preference preference,
             Circuit.Builder builder) {
-        List<Contact> hops =
-                env.time().isSynchronised() ? selector.pathFrom(guard.contact(), rateClass, own, preference) : null;
+        List<Contact> hops = env.time().isSynchronised() ? selector.pathFrom(guard, rateClass, own, preference) : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, builder);

@@ -1,7 +1,6 @@
 package org.hollowmere.core.tunnel.path;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +30,16 @@ public final class PathSelector {
      */
     static final long ORDINARY_KBIT = 8_000;
 
+    /**
+     * The most that a middle hop may weigh, in usual caps. Moving that hop to servers relieves home lines nearly as well
+     * as moving all three. It sees neither end, but does learn a guard, so only a router whose address is public does
+     * this. See journal/decisions/capacity-weights.md.
+     */
+    private static final int WIDER_MIDDLE = 16;
+
+    /** More than one lost tunnel counts for. */
+    private static final double FAILURES_TO_STOP_WIDENING = 1.6;
+
     /** Two tunnels in one direction need different far ends, and one may be the peer's. */
     private static final int MIN_OTHER_FAR_ENDS = 3;
 
@@ -47,6 +56,8 @@ public final class PathSelector {
     private final PathPolicy policy;
     private final Set<Contact> cards;
     private final Supplier<List<Contact>> holders;
+
+    private @Nullable Guard mostFailed;
 
     public PathSelector(
             RandomGenerator random, Internet internet, RelayList relays, Reputation reputation, PathPolicy policy) {
@@ -84,21 +95,29 @@ public final class PathSelector {
      * {@code preference} for it. They come from the destination's {@code own} relays, if it has enough.
      */
     public @Nullable List<Contact> pathFrom(
-            Contact guard, RateClass rateClass, List<RelayList.Entry> own, Preference preference) {
+            Guard guard, RateClass rateClass, List<RelayList.Entry> own, Preference preference) {
         List<RelayList.Entry> from = roles.areFilledBy(own) ? own : relays.candidates();
-        var path = new ArrayList<>(List.of(guard));
+        var path = new ArrayList<>(List.of(guard.contact()));
         while (path.size() < Onion.HOPS) {
             Role role = Role.values()[path.size()];
+            boolean wider = role == Role.MIDDLE && mayWidenMiddle(guard);
             RelayList.Entry next = draw(
                     role == Role.FAR_END ? withoutWitnesses(awayFromBridges(from)) : from,
                     rateClass,
                     path,
                     role,
+                    wider,
                     preference);
             if (next == null) return null;
             path.add(next.contact());
         }
         return path;
+    }
+
+    /** Not while paths fail, or relays that overstate their lines could make honest guards seem as bad as a hostile one. */
+    private boolean mayWidenMiddle(Guard guard) {
+        if (mostFailed == null || guard.failures() > mostFailed.failures()) mostFailed = guard;
+        return policy.exposure() == null && mostFailed.failures() < FAILURES_TO_STOP_WIDENING;
     }
 
     /**
@@ -153,7 +172,12 @@ public final class PathSelector {
 
     RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom, Predicate<Contact> test) {
         return draw(
-                roles.guardsAmong(relays), rateClass, apartFrom, Role.GUARD, (relay, _) -> test.test(relay) ? 1 : 0);
+                roles.guardsAmong(relays),
+                rateClass,
+                apartFrom,
+                Role.GUARD,
+                false,
+                (relay, _) -> test.test(relay) ? 1 : 0);
     }
 
     /** Whether a listed relay has been left out of those from which guards are drawn. */
@@ -179,9 +203,15 @@ public final class PathSelector {
             RateClass rateClass,
             List<Contact> apartFrom,
             Role role,
+            boolean wider,
             Preference preference) {
         if (candidates.isEmpty()) return null;
-        long cap = capacityCap(RelayList.largestOfEachSubnet(candidates, internet), rateClass);
+        int[] claims = RelayList.largestOfEachSubnet(candidates, internet).stream()
+                .mapToInt(RelayList.Entry::upKbit)
+                .sorted()
+                .toArray();
+        long cap = capacityCap(claims, rateClass);
+        long wideCap = wider ? Math.clamp(claims[(claims.length - 1) * 2 / 3], cap, WIDER_MIDDLE * cap) : cap;
         RelayList.Entry chosen = null;
         double total = 0;
         for (List<RelayList.Entry> members : RelayList.bySubnet(candidates, internet)) {
@@ -193,8 +223,10 @@ public final class PathSelector {
                 RelayList.Entry member = members.get(i);
                 if (!rateClass.fits(member.upKbit()) || isNear(member.contact(), apartFrom)) continue;
                 RouterId id = member.contact().id();
-                weights[i] = Math.clamp(member.upKbit(), 1, cap)
-                        * reputation.weight(id)
+                // A claim above the usual cap counts only until the relay has slowed or failed one of our tunnels.
+                double reliability = reputation.weight(id);
+                weights[i] = Math.clamp(member.upKbit(), 1, reliability < 1 ? cap : wideCap)
+                        * reliability
                         * preference.weight(member.contact(), role);
                 heaviest = Math.max(heaviest, weights[i]);
                 sum += weights[i];
@@ -213,10 +245,7 @@ public final class PathSelector {
      * The cap is the lower quartile of the claims, since liars could move a median. An ordinary relay then gains
      * nothing by overstating its capacity. Large tunnels need fast uplinks, so their cap is twice as high.
      */
-    private static long capacityCap(List<RelayList.Entry> candidates, RateClass rateClass) {
-        int[] claims = new int[candidates.size()];
-        for (int i = 0; i < claims.length; i++) claims[i] = candidates.get(i).upKbit();
-        Arrays.sort(claims);
+    private static long capacityCap(int[] claims, RateClass rateClass) {
         return Math.max(ORDINARY_KBIT, (rateClass == RateClass.CHAT ? 1L : 2L) * claims[(claims.length - 1) / 4]);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -22,6 +23,8 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The figures of docs/threat-model.md on who gets into tunnels. The shipped {@link GuardSet} and {@link PathSelector} make
@@ -51,9 +54,13 @@ class PathAttackTest {
     private final SplittableRandom random = new SplittableRandom(Seeds.of(1));
     private final Intruder bystander = new Intruder(new VirtualNetwork(0, 0));
 
+    private RateClass rateClass = RateClass.CHAT;
+    private PathPolicy policy = PathPolicy.LISTED;
+
     /** Shares: of tunnels, and of routers. */
     private static final class Tally {
         double guardHeld;
+        double middleHeld;
         double farEndHeld;
         double bothEndsHeld;
         double everExposed;
@@ -86,6 +93,29 @@ class PathAttackTest {
         }
     }
 
+    /** A liar who keeps its tunnels working cannot be told from one who really has such lines. */
+    @ParameterizedTest
+    @CsvSource({"CHAT, true, 1.5, 2", "BUSY, true, 1.5, 2", "CHAT, false, 0.9, 1.1", "BUSY, false, 1.2, 1.4"})
+    void wideLinesGainMiddleHopsOnlyFromRoutersWhoseAddressIsPublic(
+            RateClass size, boolean listed, double least, double most) {
+        rateClass = size;
+        if (!listed)
+            policy = new PathPolicy(
+                    policy.maxGuards(), policy.guards(), new PathPolicy.Exposure(Set.of(), List::of, List::of, null));
+        double share = 0.2;
+        Tally lying = measure(share, Tactic.LIES_ABOUT_CAPACITY);
+        System.out.printf(
+                "%s, listed %b: middle %.1f%%, far end %.1f%%, both ends %.1f%%, or %.1f%% if it also fails paths%n",
+                size,
+                listed,
+                100 * lying.middleHeld,
+                100 * lying.farEndHeld,
+                100 * lying.bothEndsHeld,
+                100 * measure(share, Tactic.DOES_BOTH).bothEndsHeld);
+        assertThat(lying.middleHeld).isBetween(least * share, most * share);
+        assertThat(lying.bothEndsHeld).isLessThan(2 * share * share);
+    }
+
     private Tally measure(double share, Tactic tactic) {
         var tally = new Tally();
         for (int victim = 0; victim < VICTIMS; victim++) live(share, tactic, tally);
@@ -98,7 +128,7 @@ class PathAttackTest {
         var env = new Environment(crypto, random, timers, bystander);
         var reputation = new Reputation(timers);
         List<RelayList.Entry> known = relays(share, tactic);
-        var selector = new PathSelector(random, Internet.PUBLIC, () -> known, reputation, PathPolicy.LISTED);
+        var selector = new PathSelector(random, Internet.PUBLIC, () -> known, reputation, policy);
         var guards = new GuardSet(env, bystander.links, selector);
         var serving = new ArrayDeque<Guard>();
         boolean exposed = false;
@@ -110,9 +140,8 @@ class PathAttackTest {
             List<Contact> path;
             boolean works;
             do {
-                guard = requireNonNull(guards.choose(RateClass.CHAT, 2, relay -> load(serving, relay)));
-                path = requireNonNull(
-                        selector.pathFrom(guard.contact(), RateClass.CHAT, relays(share, tactic), (_, _) -> 1));
+                guard = requireNonNull(guards.choose(rateClass, 2, relay -> load(serving, relay)));
+                path = requireNonNull(selector.pathFrom(guard, rateClass, relays(share, tactic), (_, _) -> 1));
                 exposed |= isHostile(guard.contact());
                 // The middle hop is drawn afresh each time, as a first hop would be.
                 exposedWithoutGuards |= isHostile(path.get(1));
@@ -128,6 +157,7 @@ class PathAttackTest {
 
             double each = 1.0 / BUILDS / VICTIMS;
             if (isHostile(path.getFirst())) tally.guardHeld += each;
+            if (isHostile(path.get(1))) tally.middleHeld += each;
             if (isHostile(path.getLast())) tally.farEndHeld += each;
             if (holdsBothEnds(path)) tally.bothEndsHeld += each;
         }
