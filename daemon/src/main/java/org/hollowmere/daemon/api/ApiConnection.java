@@ -29,6 +29,9 @@ final class ApiConnection implements LongLines.Connection {
     /** Two fill the buffer, and the third meets the end. */
     private static final int READS_AHEAD = 3;
 
+    /** In each turn of the loop. A turn that sends a transfer takes milliseconds, so with one read the input falls behind. */
+    private static final int READS_OF_A_LONG_LINE = 8;
+
     private final SocketChannel channel;
     private final RouterLoop loop;
     private final ByteBuffer scratch;
@@ -65,13 +68,21 @@ final class ApiConnection implements LongLines.Connection {
 
     private void onReady(SelectionKey ready) {
         try {
-            // More is read only when every buffered request has been taken. fill is false at the end of input.
-            if (ready.isReadable() && takeRequests() && !lines.fill(channel)) close();
+            if (ready.isReadable() && !read()) close();
             else takeRequests();
             scheduleIo();
         } catch (IOException e) {
             drop(e);
         }
+    }
+
+    /** More is read only when every buffered request has been taken. False at the end of input. */
+    private boolean read() throws IOException {
+        for (int reads = 0; reads < READS_OF_A_LONG_LINE && takeRequests(); reads++) {
+            if (!lines.fill(channel)) return false;
+            if (!longLines.hasTurn(this)) break;
+        }
+        return true;
     }
 
     /** Schedules I/O once per loop iteration, so that all lines of that iteration share a system call. */

@@ -23,6 +23,7 @@ import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /** A tunnel that a destination sends through. */
 final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellSender.Listener {
@@ -50,6 +51,9 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
     private final RecentTargets recentTargets = new RecentTargets();
     private final Map<Lane, CongestionWindow> windows = new EnumMap<>(Lane.class);
     private boolean roomAwaited;
+    private @Nullable Contact lastRecipient;
+    private long lastLeaseId;
+    private long lastTarget;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Environment env) {
         super(pool, circuit, number, env);
@@ -115,11 +119,21 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         if (hasInnerHop(delivery.to()))
             throw new IllegalArgumentException("an inner hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MAX_WAITING) return;
-        long target = delivery.target(crypto);
+        long target = targetOf(delivery);
         recentTargets.add(target, timers.now());
         pool.onSent(this, delivery, tag);
         boolean busy = health.isBusy() || packer.itemsWaiting() > 0;
         packer.add(OWNER, encoder.encode(delivery, target, busy, timers.now()));
+    }
+
+    /** It is a hash, and a transfer sends to one lease thousands of times a second. */
+    private long targetOf(DeliveryInstruction delivery) {
+        if (delivery.to() != lastRecipient || delivery.leaseId() != lastLeaseId) {
+            lastRecipient = delivery.to();
+            lastLeaseId = delivery.leaseId();
+            lastTarget = delivery.target(crypto);
+        }
+        return lastTarget;
     }
 
     @Override
