@@ -77,6 +77,11 @@ class CommandsIT {
         assertThat(home).isEmptyDirectory();
         NEWSROOM.kill(second);
         NEWSROOM.start(second);
+        Run.await("the restarted host to answer, since replies need two", () -> {
+            try (Run replies = NEWSROOM.tip(home, phrase, "replies", invitation)) {
+                return replies.finish().exitCode() == 0;
+            }
+        });
         assertATerminalIsAskedBeforeSendingUnchecked(invitation);
         assertAScriptDoesNotSendAfterAWarning(home, invitation);
 
