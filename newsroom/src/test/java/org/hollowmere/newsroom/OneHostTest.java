@@ -9,8 +9,10 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Standing;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,7 +57,7 @@ class OneHostTest {
     }
 
     @Test
-    void repliesWaitForASecondHost() throws Exception {
+    void repliesWaitForASecondHostButATipKeepsItsPlace() throws Exception {
         JournalistStore ben = newsroom.hire("Ben");
         newsroom.send(source, "tip");
         newsroom.sync(ben);
@@ -66,11 +68,18 @@ class OneHostTest {
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
         assertThatThrownBy(() -> newsroom.connect(ada).reply(source.thread().id(), "from Ada"))
                 .hasMessageStartingWith(Text.of("problem_one_host"));
+        SourceSession visit = newsroom.visitWithoutReading(source);
+        SourceThread thread = visit.read();
+        assertThat(thread.replies()).isEmpty();
+        assertThat(thread.warnings()).contains(Text.of("source_reply_withheld"), Text.of("source_incomplete"));
+        visit.allowProvisional(true);
+        visit.send("last", List.of(), Upload.ProgressListener.NONE);
 
         newsroom.start(2);
         newsroom.awaitCaughtUp();
         newsroom.sync(ada);
-        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "from Ben");
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "from Ben", "last");
+        assertThat(visit.read().replies()).hasSize(1);
     }
 
     @Test
@@ -96,5 +105,29 @@ class OneHostTest {
         newsroom.awaitCaughtUp();
         newsroom.sync(ada);
         assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "provisional");
+    }
+
+    @Test
+    void ofThreeHostsOneThatHasCopiedFromAServingHostReleasesAProvisionalTip(@TempDir Path root) throws Exception {
+        try (var three = new FakeNewsroom(root, 3)) {
+            JournalistStore desk = three.hire("Ada");
+            three.awaitCaughtUp();
+            three.stop(3);
+            three.stop(1);
+            three.start(1);
+            Polling.await("it to copy", () -> three.host(1).store().isVouchedFor());
+            three.stop(2);
+            three.start(2);
+            three.awaitState(2, Standing.State.CATCHING_UP);
+            SourceSession visit = three.visitWithoutReading(three.newSource());
+            visit.allowProvisional(true);
+            assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
+                            .state())
+                    .isEqualTo("two_disks");
+
+            assertThat(three.sync(desk)).contains(Text.of("warning_incomplete"));
+
+            assertThat(FakeNewsroom.texts(desk)).containsExactly("tip");
+        }
     }
 }

@@ -195,7 +195,6 @@ class RemovedJournalistTest {
             assertThat(visit.rosterWarning()).contains(Text.of("source_one_roster"));
             assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
                     .hasMessageStartingWith(Text.of("problem_unchecked_roster"));
-            assertThatThrownBy(visit::read).hasMessageStartingWith(Text.of("problem_one_host"));
             assertThat(newsroom.itemsAt(1)).isEmpty();
 
             // Nor are two, by someone whose invitation is newer.

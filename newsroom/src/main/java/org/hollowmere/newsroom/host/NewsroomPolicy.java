@@ -117,14 +117,14 @@ public final class NewsroomPolicy implements Policy {
     }
 
     @Override
-    public Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving) {
+    public Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean isVouchedFor) {
         if (selection.kinds().isEmpty()) return Optional.empty();
         if (isOnlyOf(PUBLIC, selection)
                 || (isOnlyOf(IN_BOXES, selection) && !selection.boxes().isEmpty())) return Optional.of(selection);
         if (!roster.admitDesk(caller, credential)) return Optional.empty();
-        // Until the host serves, its roster may still name someone who has left, and who can open a provisional letter.
+        // An old disk's roster may still name someone who has left, and who can open a provisional letter.
         List<Integer> kinds = selection.kinds().stream()
-                .filter(kind -> serving || kind != Kind.PROVISIONAL_LETTER.ordinal())
+                .filter(kind -> isVouchedFor || kind != Kind.PROVISIONAL_LETTER.ordinal())
                 .toList();
         return Optional.of(new Selection(kinds, selection.boxes(), selection.inline()));
     }

@@ -36,7 +36,7 @@ public sealed interface NewsroomRecord {
         NOTE,
         DELETION,
         FETCHED,
-        /** A {@link Item.Header#provisional} letter. Only a host that is serving lists it. */
+        /** A {@link Item.Header#provisional} letter. Only a host that serves, or has copied from one that did, lists it. */
         PROVISIONAL_LETTER
     }
 

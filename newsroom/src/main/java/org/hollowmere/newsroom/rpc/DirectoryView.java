@@ -32,6 +32,11 @@ public record DirectoryView(KeyDirectory directory, int week, Quorum quorum, boo
         return this;
     }
 
+    public DirectoryView requireServing() throws Problem {
+        if (!anyServes()) throw whyUnchecked();
+        return this;
+    }
+
     public Problem whyUnchecked() {
         return HostGroup.faultOf(quorum);
     }

@@ -98,7 +98,7 @@ public record SourceThread(
     static SourceThread fetch(HostGroup hosts, DirectoryView view, SourceKeys keys) throws Problem {
         Roster roster = view.directory().roster();
         Today today = hosts.today();
-        var reader = new Reader(roster, keys, today);
+        var reader = new Reader(view, keys, today);
         List<Page> pages = BoxSearch.run(hosts, roster, keys, today.network(), reader);
         return reader.history(view, pages, hosts.missingAmong(reader.filesOfTips()));
     }
@@ -146,17 +146,18 @@ public record SourceThread(
         return tips == 0 && notes.isEmpty() && replies.isEmpty();
     }
 
-    /** A reply that is shown, or has been deleted. */
+    /** A reply that is shown, or has been deleted or withheld. */
     private record Numbered(int day, int number, boolean shown) {}
 
     private static final class Reader implements MailFetch.Reader {
         private final Roster roster;
+        private final boolean knowsAuthors;
         private final SourceKeys keys;
         private final ThreadKeys thread;
 
         private final Today today;
 
-        private final List<Numbered> deletedReplies = new ArrayList<>();
+        private final List<Numbered> unshownReplies = new ArrayList<>();
         private final List<Reply> replies = new ArrayList<>();
         private final List<ResumeNote> notes = new ArrayList<>();
         private final List<Memo> tips = new ArrayList<>();
@@ -166,9 +167,11 @@ public record SourceThread(
 
         private int nextNumber;
         private boolean unverified;
+        private boolean withheld;
 
-        Reader(Roster roster, SourceKeys keys, Today today) {
-            this.roster = roster;
+        Reader(DirectoryView view, SourceKeys keys, Today today) {
+            roster = view.directory().roster();
+            knowsAuthors = view.isConclusive();
             this.keys = keys;
             this.today = today;
             thread = keys.thread();
@@ -203,7 +206,7 @@ public record SourceThread(
                     .ifPresent(number -> count(tombstone.item(keys.newsroom()), new Memo(number, 0, null)));
             thread.numberOfReply(tombstone)
                     .ifPresent(number ->
-                            deletedReplies.add(new Numbered(tombstone.header().day(), number, false)));
+                            unshownReplies.add(new Numbered(tombstone.header().day(), number, false)));
         }
 
         private void readTip(Item item, Memo tip) {
@@ -230,7 +233,9 @@ public record SourceThread(
                 unverified = true;
                 return;
             }
-            replies.add(new Reply(id, journalist.get().name(), letter, opened.tombstone(), false));
+            withheld = !knowsAuthors;
+            if (withheld) unshownReplies.add(new Numbered(letter.day(), letter.number(), false));
+            else replies.add(new Reply(id, journalist.get().name(), letter, opened.tombstone(), false));
             nextNumber = Math.max(nextNumber, letter.answers());
         }
 
@@ -271,13 +276,14 @@ public record SourceThread(
             if (unverified) warnings.add(view.qualify(Text.of("source_unverified")));
             List<Numbered> all = Stream.concat(
                             ordered.stream().map(it -> new Numbered(it.letter.day(), it.letter.number(), true)),
-                            deletedReplies.stream())
+                            unshownReplies.stream())
                     .toList();
             ConcurrentReplies.among(all, Numbered::day, Numbered::number).stream()
                     .filter(Numbered::shown)
                     .map(reply -> Text.of("source_order_unknown", Text.day(reply.day)))
                     .distinct()
                     .forEach(warnings::add);
+            if (withheld) warnings.add(Text.of("source_reply_withheld"));
             if (!complete) warnings.add(Text.of("source_incomplete"));
             // Whatever would show when the source first wrote may be what was lost, so they are given the time.
             pages.getFirst().answered().agreedBreak().stream()

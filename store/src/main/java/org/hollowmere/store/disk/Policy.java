@@ -52,8 +52,10 @@ public interface Policy extends Format {
     /**
      * What the caller may list of that, or empty to refuse. A scan asks with its box and no kinds. A reader who was
      * shown less than was asked for is later given the whole listing again.
+     *
+     * @param isVouchedFor whether the host serves, or has copied from one that did, so that its disk is no longer an old one
      */
-    Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving);
+    Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean isVouchedFor);
 
     /**
      * Checks that another host's record has cost what every record must, such as a least proof of work. As with {@link

@@ -95,18 +95,23 @@ final class Answers {
             when selection.kinds().isEmpty() ->
                 isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0) : notAllowed;
             case Request.ListLog(byte[] credential, Selection selection, Place after) -> {
-                Selection allowed = policy.mayList(caller, selection, credential, serving)
+                Selection allowed = policy.mayList(caller, selection, credential, host.isVouchedFor())
                         .filter(it -> !it.kinds().isEmpty())
                         .orElse(null);
                 if (allowed == null) yield notAllowed;
                 Overdue hidden = serving
                         ? Overdue.NONE
                         : Overdue.by(parts.network().today().network(), policy);
-                boolean isWhole = allowed.equals(selection) && hidden.kinds().isEmpty();
-                yield reads.list(allowed, hidden, after, Entry.MAX_BATCH, isWhole ? 0 : 2);
+                int salt =
+                        (allowed.equals(selection) ? 0 : 2) + (hidden.kinds().isEmpty() ? 0 : 4);
+                yield reads.list(allowed, hidden, after, Entry.MAX_BATCH, salt);
             }
             case Request.Scan scan ->
-                policy.mayList(caller, Selection.of(List.of(), List.of(scan.box())), scan.credential(), serving)
+                policy.mayList(
+                                        caller,
+                                        Selection.of(List.of(), List.of(scan.box())),
+                                        scan.credential(),
+                                        host.isVouchedFor())
                                 .isPresent()
                         ? reads.scan(scan)
                         : notAllowed;

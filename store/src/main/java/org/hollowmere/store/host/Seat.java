@@ -52,6 +52,7 @@ final class Seat {
     private boolean caughtUp;
     private List<RecordId> gone = List.of();
     private boolean serving;
+    private boolean isVouchedFor;
     private long unbrokenSince;
 
     /** The operator has said, during this run, that the group is new. No donor's word can then put a break before it. */
@@ -106,7 +107,7 @@ final class Seat {
 
     synchronized void stop() {
         own = null;
-        caughtUp = serving = isNew = false;
+        caughtUp = serving = isVouchedFor = isNew = false;
         unbrokenSince = 0;
         foundedIn = null;
         round = new Round(view(), false);
@@ -134,6 +135,7 @@ final class Seat {
         if (!standing.state().isDonor() || !standing.view().equals(round.view)) return;
         round.gone = (round.heard.isEmpty() ? goneThere : round.gone)
                 .stream().filter(goneThere::contains).toList();
+        isVouchedFor |= standing.state() == Standing.State.SERVING;
         round.heard.put(donor, standing);
         if (round.heard.size() < view().runs().size() - 1) return;
         Collection<Standing> donors = round.heard.values();
@@ -163,6 +165,11 @@ final class Seat {
      */
     synchronized boolean knowsWhatIsGone() {
         return serving || (trust == Trust.USED && view().runs().size() == Seating.SEATS);
+    }
+
+    /** Whether it serves, or this run has copied from a host that did. It then has all that every seat has confirmed. */
+    synchronized boolean isVouchedFor() {
+        return serving || isVouchedFor;
     }
 
     synchronized void serve(Run run) {

@@ -112,6 +112,11 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                 shelf.percentFull());
     }
 
+    /** Whether it has every record that all the seats have confirmed, even if it has yet to serve. */
+    public boolean isVouchedFor() {
+        return seat.isVouchedFor();
+    }
+
     /** Reads this host's own disk, under its lock. It fails while the disk is being checked. */
     public <T> T read(Shelf.Reader<T> reader) throws IOException {
         return shelf.read(reader);
