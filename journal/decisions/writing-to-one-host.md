@@ -55,3 +55,6 @@ Some of those would have failed later, had they consented. Fewer tips are confir
 ## What the search then found
 
 Seeds 209 and 309 drew other histories, and showed an older fault. One of two hosts hid the hirings and refused to store them, so they were left out, and a source was told that no journalist is ready. They are now told that the hosts are failing.
+
+At first a source read nothing from one host, and so numbered their next tip from zero, which puts it first on a desk. They now read their own tips from one that serves.
+Seed 84 then showed three tips counted as six: a fetch that had fewer than two hosts read again, and a host that had just returned listed the same items. A fetch now passes each on once.

@@ -468,6 +468,11 @@ class RegressionStoriesTest {
         assertThat(log.lines()).noneMatch(line -> line.contains("may have lost"));
     }
 
+    @Test
+    void aHostThatReturnsDuringAReadingDoublesNoTip() throws Exception {
+        assertThat(StoryRun.run(RandomStory.draw(84)).findings()).isEmpty();
+    }
+
     private static List<String> told(Log log, String person) {
         return log.lines().stream()
                 .filter(line -> line.matches(".* " + person + " +is told: .*"))

@@ -2,6 +2,8 @@ package org.hollowmere.newsroom.rpc;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.hollowmere.newsroom.format.Item;
@@ -18,6 +20,7 @@ import org.hollowmere.store.client.Page;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,10 @@ public final class MailFetch {
     private final HostGroup hosts;
     private final Reader reader;
     private final long startedAt = Platform.current().nanoTime();
+
+    /** Ids and versions. A host that joins a second reading lists them again. */
+    private final Set<Map.Entry<RecordId, Long>> passedOn = new HashSet<>();
+
     private @Nullable Page last;
 
     private MailFetch(HostGroup hosts, Reader reader) {
@@ -81,6 +88,7 @@ public final class MailFetch {
                 .map(found -> Records.itemOf(found.entry().id()))
                 .toList());
         for (Found found : page.found()) {
+            if (!passedOn.add(Map.entry(found.entry().id(), found.entry().version()))) continue;
             switch (hosts.records().open(found.entry())) {
                 case NewsroomRecord.Mail(var _, Item item) when !deleted.contains(item.id()) -> reader.accept(item);
                 case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> reader.accept(tombstone);
