@@ -105,6 +105,23 @@ So T28, T40, T42, T47 to T53, T55 and T60 to T63 were not checked, and T27 and T
 These have not yet run to their end on the store at any commit, so their port is unproved: the seven of `pages`; `a_removed_host_runs_on`; `mail_and_rosters_expire` and the two on retention; and nine of `desks`, the new `a_source_waits_before_calling` among them.
 [The second checker](../../verify/newsroom/README.md) was ported too, but only its self-test has run.
 
+### The newsroom under a crowd
+
+These were run by the author of that day's cures, and each before the last of them, which stops a fetch from doubling a letter. **Replies and deletions are still few**: a desk sends one at a time, and proofs of work filled the four cores.
+
+| part | seed | confirmed tips | replies | deleted letters | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `crowd` | 43001 | | | | 13 | Stopped unjudged: the new crowd did not restart a router that had found no safe way |
+| `crowd` | 43002 | 482 | 4 | 3 | 14, two at once | **T7 and T17 broken.** Nothing lost |
+| `power` | 43004 | 992 | 7 | 0 | 13 cuts | Kept |
+| `crowd` | 43006 | 784 | 11 | 19 | 9, one at once | **T17 broken.** Nothing lost |
+| `power`, the control | 43009 | 202 | 5 | 0 | 1 cut | Lost mail, as it must |
+
+- **T17.** In both runs, which had partitions, one desk said to the end that there is no safe way. That looks like [an open bug](../bugs/partition-hides-the-lower-half.md), and was not traced.
+- **T7** was the crowd's fault. Each of the six tips followed a refusal, after which it began a session without reading, as no command does. That was mended. The crowd was also halved before seed 43006, to leave the desks more time.
+
+All 20 stories of `desks` (43005), the 7 of `pages` (43008), the 5 of `calendar` and `a_removed_host_runs_on` (43003) were kept. So every story has now ended on the store. [T19 broke once more](../bugs/one-dead-host-stops-reading.md), and was mended.
+
 ### The router at 8909c2be
 
 This was before mailboxes had hosts, so R30 broke in seven plans. The machine was overloaded: samples showed a quarter to a half of its CPU time stolen, and the checker stalled for up to 18 s in a plan.

@@ -102,8 +102,7 @@ final class Answers {
                 Overdue hidden = serving
                         ? Overdue.NONE
                         : Overdue.by(parts.network().today().network(), policy);
-                int salt =
-                        (allowed.equals(selection) ? 0 : 2) + (hidden.kinds().isEmpty() ? 0 : 4);
+                int salt = (allowed.equals(selection) ? 0 : 2) + (hidden.kinds().isEmpty() ? 0 : 4);
                 yield reads.list(allowed, hidden, after, Entry.MAX_BATCH, salt);
             }
             case Request.Scan scan ->
