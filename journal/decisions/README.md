@@ -58,6 +58,7 @@ Written by `scripts/journal-index`.
 - [One congestion controller](one-controller.md)
 - [One replicated store](one-replicated-store.md)
 - [The console and the packages](operator-console-and-packages.md)
+- [Bundles for Windows, macOS and ARM](other-systems.md)
 - [Overload: who must yield, and how soon](overload.md)
 - [Packages, names and shared primitives](packages-and-names.md)
 - [Guards that fail paths, and relays that lie](path-bias.md)

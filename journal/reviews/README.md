@@ -25,7 +25,7 @@ Written by `scripts/journal-index`.
 - [Tests that changed with the store's engine and the fault search](changed-tests-store.md)
 - [Changed tests of streams, checked by someone else](changed-tests-streams.md)
 - [Changed tests: time, floodfills and reachability](changed-tests-time.md)
-- [Changed tests of transfers and places, checked by someone else](changed-tests-transfers.md)
+- [Tests that changed with fast transfers](changed-tests-transfers.md)
 - [The tests of tunnels and guards that changed after `557cbaf4`](changed-tests-tunnels.md)
 - [Tests changed with the bridges' recovery and the routers' upkeep](changed-tests-upkeep.md)
 - [Every change until `179b17f6`](changes-until-179b17f6.md)

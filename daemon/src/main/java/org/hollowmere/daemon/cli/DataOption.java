@@ -3,6 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.nio.file.Path;
 import java.util.Map;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.node.system.OperatingSystem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,8 +41,6 @@ final class DataOption {
     static Path defaultDirectory(Map<String, String> environment) {
         String home = home(environment);
         if (home.equals(SERVICE_HOME)) return Path.of(home);
-        String xdg = environment.get("XDG_DATA_HOME");
-        if (xdg != null && xdg.startsWith("/")) return Path.of(xdg, "hollowmere");
-        return Path.of(home, ".local", "share", "hollowmere");
+        return OperatingSystem.current().dataFolder(environment, home).resolve("hollowmere");
     }
 }

@@ -4,9 +4,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.config.Version;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.system.OperatingSystem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -57,18 +59,26 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(run(arguments));
+        System.exit(run(OperatingSystem.current().arguments(Main.class, arguments)));
     }
 
     static int run(String... arguments) {
         CommandLine command = commandLine(arguments.length == 0 ? "" : arguments[0]);
         try {
+            if (!OperatingSystem.current().runsDaemons() && arguments.length > 0) checkNeedsNoDaemon(arguments[0]);
             for (String argument : arguments) Decoding.checked(argument, "An argument");
         } catch (Problem e) {
             report(e, command);
             return ExitCode.USAGE;
         }
         return command.execute(arguments);
+    }
+
+    private static void checkNeedsNoDaemon(String command) throws Problem {
+        if (command.startsWith("-") || Set.of("tip", "desk", "newsroom").contains(command)) return;
+        throw new Problem(
+                "On this system Hollowmere has only the commands `tip`, `desk` and `newsroom`.",
+                "Run routers, hosts and bridges on Linux.");
     }
 
     /** Building picocli's model of a command is slow, so when one is named the others are left out. */

@@ -24,6 +24,7 @@ import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.node.system.OperatingSystem;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
@@ -285,7 +286,7 @@ public final class JournalistStore implements AutoCloseable {
 
     static boolean isLink(Path file) throws IOException {
         return Files.isSymbolicLink(file)
-                || (Files.isRegularFile(file) && (int) Files.getAttribute(file, "unix:nlink") > 1);
+                || (Files.isRegularFile(file) && OperatingSystem.current().hasOtherName(file));
     }
 
     private static void closeQuietly(Closeable part) {

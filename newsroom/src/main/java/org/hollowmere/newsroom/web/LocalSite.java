@@ -23,6 +23,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.SocketOwners;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.system.OperatingSystem;
 
 /**
  * Serves pages to one person's browser. Other users of the machine and web sites are kept out three ways: the path
@@ -99,10 +100,9 @@ public final class LocalSite implements AutoCloseable {
         return "http://" + host() + prefix;
     }
 
-    /** Only where other users are told apart by their connections, since they can see a browser's arguments. */
+    /** Only where other users cannot see a browser's arguments, or are told apart by their connections. */
     public void openBrowser() {
-        boolean hasScreen = System.getenv("DISPLAY") != null || System.getenv("WAYLAND_DISPLAY") != null;
-        if (hasScreen && SocketOwners.areKnown()) PrivateWindow.open(revealUrl());
+        if (OperatingSystem.current().hidesArguments() || SocketOwners.areKnown()) PrivateWindow.open(revealUrl());
     }
 
     /** Until the person presses Quit. */

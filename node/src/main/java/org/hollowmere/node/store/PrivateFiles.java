@@ -9,16 +9,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Objects;
+import org.hollowmere.node.system.OperatingSystem;
 
 /** Files that only their owner can read, and that a power cut leaves either whole or as they were. */
 public final class PrivateFiles {
-    public static final FileAttribute<?> OWNER_ONLY =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    private static final FileAttribute<?> OWNER_ONLY_DIRECTORY =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    private static final OperatingSystem SYSTEM = OperatingSystem.current();
+
+    public static final FileAttribute<?> OWNER_ONLY = SYSTEM.ownerOnlyFile();
 
     private PrivateFiles() {}
 
@@ -35,8 +34,8 @@ public final class PrivateFiles {
     public static void createDirectories(Path directory) throws IOException {
         if (Files.isDirectory(directory)) return;
         createDirectories(parentOf(directory));
-        Files.createDirectories(directory, OWNER_ONLY_DIRECTORY);
-        sync(parentOf(directory));
+        Files.createDirectories(directory, SYSTEM.ownerOnlyFolder());
+        SYSTEM.syncFolder(parentOf(directory));
     }
 
     /** Fails if the file exists, even if another process made it a moment ago. */
@@ -49,7 +48,7 @@ public final class PrivateFiles {
         } finally {
             Files.delete(draft);
         }
-        sync(parentOf(file));
+        SYSTEM.syncFolder(parentOf(file));
     }
 
     /** Like {@link #create}, but also on a disk that has no hard links, at the price that a crash may leave a part. */
@@ -61,7 +60,7 @@ public final class PrivateFiles {
             Files.deleteIfExists(file); // It would be in the way of the next try.
             throw e;
         }
-        sync(parentOf(file));
+        SYSTEM.syncFolder(parentOf(file));
     }
 
     /** For a file that has one writer. */
@@ -84,15 +83,15 @@ public final class PrivateFiles {
     }
 
     public static void publish(Path draft, Path file) throws IOException {
-        sync(draft);
+        SYSTEM.syncFile(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        sync(parentOf(file));
+        SYSTEM.syncFolder(parentOf(file));
     }
 
     /** Deletes durably: the file does not come back after a power cut. */
     public static void delete(Path file) throws IOException {
         Files.delete(file);
-        sync(parentOf(file));
+        SYSTEM.syncFolder(parentOf(file));
     }
 
     /**
@@ -101,7 +100,7 @@ public final class PrivateFiles {
      */
     static boolean erase(Path file) throws IOException {
         deleteLinkedDrafts(file);
-        boolean onlyName = !Files.isSymbolicLink(file) && (int) Files.getAttribute(file, "unix:nlink") == 1;
+        boolean onlyName = !Files.isSymbolicLink(file) && !SYSTEM.hasOtherName(file);
         if (onlyName) fill(file, new byte[Math.toIntExact(Files.size(file))]);
         delete(file);
         return onlyName;
@@ -125,19 +124,13 @@ public final class PrivateFiles {
 
     /** Syncs an existing file. What a killed process wrote is readable at once, but may not be on the disk yet. */
     public static void settle(Path file) throws IOException {
-        sync(file);
+        SYSTEM.syncFile(file);
         syncName(file);
     }
 
     /** Syncs the file's folder, and so any renaming in it. */
     public static void syncName(Path file) throws IOException {
-        sync(parentOf(file));
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        SYSTEM.syncFolder(parentOf(file));
     }
 
     private static Path parentOf(Path path) {

@@ -22,6 +22,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.sqlite.Scrubber;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.node.system.OperatingSystem;
 import org.hollowmere.store.platform.Interrupts;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +159,8 @@ public final class Database implements Closeable {
                 }
             }
             erase(MendedCopy.of(file));
-            if (hasOtherName || keepUntilErased(file)) Platform.current().disk().publish(draft, file);
+            if (hasOtherName || (OperatingSystem.current().replacesOpenFiles() && keepUntilErased(file)))
+                Platform.current().disk().publish(draft, file);
             else MendedCopy.replace(draft, file);
             // Also after a mended copy, whose own overwriting gives up at the first error.
             if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
@@ -358,7 +360,7 @@ public final class Database implements Closeable {
 
     /** Such as a backup's. */
     private static boolean hasOtherName(Path file) throws IOException {
-        return (int) Files.getAttribute(file, "unix:nlink") > 1;
+        return OperatingSystem.current().hasOtherName(file);
     }
 
     private void checkVersion(int version) throws IOException {

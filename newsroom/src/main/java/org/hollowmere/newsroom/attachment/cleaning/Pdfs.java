@@ -6,6 +6,7 @@ import java.awt.image.BufferedImage;
 import java.awt.image.DataBufferInt;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -118,8 +119,9 @@ final class Pdfs {
     }
 
     /** Nothing, as soon as it is clear that it does not fit. */
-    private static Optional<byte[]> deflate(byte[] samples, int room) {
-        try (var deflater = new Deflater(6)) {
+    private static Optional<byte[]> deflate(byte[] samples, int room) throws IOException {
+        var deflater = new Deflater(6);
+        try (Closeable _ = deflater::end) {
             deflater.setInput(samples);
             deflater.finish();
             byte[] packed = new byte[room];

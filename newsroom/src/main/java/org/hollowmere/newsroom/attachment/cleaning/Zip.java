@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.time.LocalDateTime;
@@ -45,7 +46,8 @@ final class Zip {
             sum.update(bytes);
             if (!deflate) return new Packed(bytes, false, bytes.length, sum.getValue());
             var stored = new ByteArrayOutputStream();
-            try (var deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true);
+            var deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true);
+            try (Closeable _ = deflater::end;
                     var out = new DeflaterOutputStream(stored, deflater, 1 << 16)) {
                 out.write(bytes);
             }

@@ -1,0 +1,2 @@
+/** What differs between Linux, macOS and Windows. */
+package org.hollowmere.node.system;
