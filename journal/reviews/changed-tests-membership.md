@@ -6,3 +6,6 @@
 | `SimulationTest` | Passes the line's role to `RouterInstance.config` | The signature changed |
 | `SecondRoleTest.norJustAfterwardsWithOtherCards` | The second router is given the first one's witnesses, and the test must pass | The cure is in the driver, and `core` has no kernel. The old steps stay, still expected to fail, as `norOnAMachineThatKeepsNothingBetweenRuns`. `ClientRouterTest.norThatOfTheProgramsNextRun` tests the cure itself |
 | `HiddenServerTest.andWhenOneFloodfillIsLeft`, `GuardSetTest.cardsOfDeadRelaysDoNotLeaveItOnlyTheLowestTwo` | No longer expected to fail | Fixed |
+| `RelayRolesTest.inALargeNetworkRolesDoNotDependOnWhichRelaysAreKnown` | Expects 667 ± 60 far ends of 2,000, in place of 500 ± 60 | Far ends are a third |
+| `SafeRouteTest.aDeskDoesNotGoBackToAGuardThatMayHaveBecomeOne`, `aDeskStopsProbingAGuardThatMayHaveBecomeAFarEnd` | The guard in question has rank 6, in place of 7 and 8. In the second it is still dead, among eight live relays | Those two lie at 0.725, which is now above the usual bound. The desk no longer dials them at all, so the tests' first step did not happen |
+| `SourceAddressTest.norDoesOneThatIsItsContactCard`, `ProxiedRpcTest` | The cards start at the third floodfill | The first three lie at 0.725, 0.725 and 0.927, and are now all far ends, so the source rightly calls nobody. The new three are again two low ones and a far end |

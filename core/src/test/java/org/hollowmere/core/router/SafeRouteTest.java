@@ -139,7 +139,7 @@ class SafeRouteTest {
     @Test
     void aDeskDoesNotGoBackToAGuardThatMayHaveBecomeOne() {
         Machine laptop = laptop();
-        laptop.restartWithGuards(contacts(0, 1, 2, 7));
+        laptop.restartWithGuards(contacts(0, 1, 2, 6));
         App desk = laptop.hostUnpublished();
         network.run(5_000);
         assertThat(desk.destination().lacksSafeRoute()).isTrue();
@@ -176,8 +176,9 @@ class SafeRouteTest {
     /** Each probe would put off its calls for ten more minutes. */
     @Test
     void aDeskStopsProbingAGuardThatMayHaveBecomeAFarEnd() {
-        keepOnlyTheLowest(8);
-        App desk = deskWithGuardSavedAsDown(8);
+        network.evict(lowestFirst.get(6).endpoint);
+        keepOnlyTheLowest(9);
+        App desk = deskWithGuardSavedAsDown(6);
         assertThat(desk.destination().lacksSafeRoute()).isTrue();
         network.run(630_000);
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which relays may be guards and which may be far ends, as in a stratified mix network. No relay is both, so a
  * sender's first hop is never the receiver's gateway, and a peer that names gateways learns nothing about our guards.
  *
- * <p>Every subnet has a public position. The top quarter of positions are far ends, and the rest are guards and middle
+ * <p>Every subnet has a public position. The top third of positions are far ends, and the rest are guards and middle
  * hops. Where that would leave a role short of working relays, the bounds move until guards have the lowest third and
  * far ends the highest. Routers need not agree on who is working: two lists that differ by up to half of the relays
  * still give no relay both roles, because the middle third lies between them. A role whose relays all have slow
@@ -36,7 +36,8 @@ public final class RelayRoles {
     }
 
     private static final long POSITIONS = 1L << 32;
-    private static final long USUAL_BOUND = POSITIONS / 4 * 3;
+    /** A tunnel has one hop above it and two below, so relays on both sides fill up together. */
+    private static final long USUAL_BOUND = POSITIONS / 3 * 2;
 
     /** With this many working relays in a role, and as many to spare, the bounds stay where they usually are. */
     private static final int ENOUGH_IN_ROLE = 6;

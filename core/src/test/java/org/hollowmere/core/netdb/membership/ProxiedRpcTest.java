@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class ProxiedRpcTest {
     private final VirtualNetwork network = new VirtualNetwork(12, 36);
-    private final List<RouterInfo> cards = network.bootstrap().subList(0, 3);
+    private final List<RouterInfo> cards = network.bootstrap().subList(2, 5);
 
     @Test
     void aSourceSendsOnlyToItsCardsAndGuardsAlsoAfterItsCardsHaveDied() throws Exception {

@@ -145,7 +145,7 @@ class RelayRolesTest {
     void inALargeNetworkRolesDoNotDependOnWhichRelaysAreKnown() {
         List<Entry> all = new ArrayList<>(relays(2_000));
         List<Entry> farEnds = having(Role.FAR_END, rolesAmong(all), all);
-        assertThat(farEnds).hasSizeBetween(440, 560);
+        assertThat(farEnds).hasSizeBetween(607, 727);
         for (int router = 0; router < 50; router++) {
             Collections.shuffle(all, random);
             RelayRoles roles = rolesAmong(all.subList(0, 100));
