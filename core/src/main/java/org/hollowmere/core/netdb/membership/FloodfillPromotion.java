@@ -6,11 +6,15 @@ import java.util.stream.Collectors;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Bytes;
 
 /**
  * Decides when a router with the policy {@link FloodfillPolicy#IF_NEEDED} serves as a floodfill. While fewer than
  * {@link #WANTED} are known, each relay promotes itself with the probability that would just fill the gap, so a large
  * network does not promote all of its relays at once.
+ *
+ * <p>A large network needs a floodfill in a tenth of its subnets. Which those are is decided by a fixed <i>lot</i>, so the
+ * rule cannot overshoot, however late a relay learns of the others, and whatever the lists claim.
  *
  * <p>In a surplus only the lowest in rank step down, so that no shortage results. They do so at random times, so that
  * records can move before they lose another replica.
@@ -46,6 +50,13 @@ public final class FloodfillPromotion {
     /** When a network starts, its relays become reachable together, and must be listed before they can be counted. */
     private static final long FIRST_DRAW_AFTER_MILLIS = 6_000;
 
+    /** With 22,000 relays, that leaves each floodfill a fifteenth full at 150,000 addresses. */
+    private static final double SHARE_OF_SUBNETS = 0.1;
+    /** Hysteresis, since the size of the network is only estimated. */
+    private static final double SHARE_TO_STAY = 0.15;
+    /** A relay with less is promoted only in a shortage. */
+    private static final int MIN_KBIT_FOR_LOT = 2_000;
+
     private final Environment env;
     private final FloodfillTable table;
     private final RelaySample relays;
@@ -79,7 +90,11 @@ public final class FloodfillPromotion {
         if (own == null || !eligible || env.now() < nextDecisionAt) return;
         if (own.policy() == FloodfillPolicy.IF_NEEDED) {
             nextDecisionAt = env.now() + STEP_DOWN_INTERVAL_MILLIS;
-            if (env.random().nextInt(WANTED) == 0 && isSurplus(own)) localInfo.setPromoted(false);
+            if (env.random().nextInt(WANTED) == 0 && isSurplus(own) && !hasLotWithin(SHARE_TO_STAY, own))
+                localInfo.setPromoted(false);
+        } else if (isDrawnByLot(own)) {
+            nextDecisionAt = env.now() + MIN_TERM_MILLIS;
+            localInfo.setPromoted(true);
         } else if (isCandidate(own)) {
             boolean drawn = env.random().nextLong(otherCandidates() + 1) < shortage(table, relays.countedSubnets());
             nextDecisionAt = env.now() + (drawn ? MIN_TERM_MILLIS : DRAW_INTERVAL_MILLIS);
@@ -118,6 +133,24 @@ public final class FloodfillPromotion {
     private boolean isCandidate(RouterInfo own) {
         return shortage(table, relays.countedSubnets()) > 0
                 && table.members(table.position(own)).isEmpty();
+    }
+
+    private boolean isDrawnByLot(RouterInfo own) {
+        return own.asRelay().upKbit() >= MIN_KBIT_FOR_LOT
+                && table.members(table.position(own)).isEmpty()
+                && hasLotWithin(SHARE_OF_SUBNETS, own);
+    }
+
+    /** Whether its subnet is among those that must be added to the configured floodfills to make up this share. */
+    private boolean hasLotWithin(double share, RouterInfo own) {
+        double lot = (Bytes.scatter(table.subnet(own)) >>> 11) * 0x1p-53;
+        if (lot >= share || relays.isThin()) return false;
+        long configured = table.all().stream()
+                .filter(FloodfillPromotion::isByChoice)
+                .mapToLong(table::subnet)
+                .distinct()
+                .count();
+        return lot < share - configured / relays.estimatedSubnets();
     }
 
     private long otherCandidates() {

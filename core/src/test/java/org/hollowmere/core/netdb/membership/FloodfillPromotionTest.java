@@ -59,6 +59,18 @@ class FloodfillPromotionTest {
         }
     }
 
+    /** The twelve that are configured are enough to end any shortage, and used to be all that such a network had. */
+    @Test
+    void aLargeNetworkHasFloodfillsInATenthOfItsSubnetsAndKeepsThem() {
+        var network = network(FloodfillPromotion.WANTED, 400 - FloodfillPromotion.WANTED);
+        network.run(30_000);
+        List<Machine> promoted = serving(network);
+        network.run(90_000);
+
+        assertThat(promoted).hasSizeBetween(25, 60);
+        assertThat(serving(network)).containsAll(promoted).hasSizeLessThan(60);
+    }
+
     @Test
     void promotedRoutersStepDownWhenOperatorsProvideEnoughAndNoRecordIsMissed() throws Refused {
         var network = network(4, 8);
