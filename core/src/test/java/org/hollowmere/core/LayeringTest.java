@@ -5,6 +5,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
@@ -35,6 +36,11 @@ class LayeringTest {
             Set.of("garlic"),
             Set.of("netdb.record", "netdb.clock"),
             Set.of("netdb.membership"),
+            Set.of("netdb.membership.rpc", "netdb.membership.self"),
+            Set.of("netdb.membership.trust", "netdb.membership.proxy"),
+            Set.of("netdb.membership.relays"),
+            Set.of("netdb.membership.gossip", "netdb.membership.time"),
+            Set.of("netdb.membership.server"),
             Set.of("netdb.floodfill", "netdb.client"),
             Set.of("netdb", "stream", "backup"),
             Set.of("stream.wire"),
@@ -86,6 +92,21 @@ class LayeringTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage(ROOT + "netdb..")
+                .check(CORE);
+    }
+
+    /** A floodfill also enters itself. */
+    @Test
+    void onlyTheJudgeAndItsPingsChangeTheTableOfFloodfills() {
+        DescribedPredicate<JavaAccess<?>> changes = DescribedPredicate.describe(
+                "it changes the table",
+                access -> access.getTargetOwner().getSimpleName().equals("FloodfillTable")
+                        && access.getName().matches("put|remove"));
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.(TableJudge|FailureDetector|LocalRouterInfo)")
+                .should()
+                .accessTargetWhere(changes)
                 .check(CORE);
     }
 

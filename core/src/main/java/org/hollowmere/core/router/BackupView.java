@@ -7,7 +7,7 @@ import org.hollowmere.core.backup.BackupSource;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
-import org.hollowmere.core.netdb.membership.Proxies;
+import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.client.CircuitManager;
 import org.hollowmere.core.tunnel.path.RelayRoles;

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.hollowmere.core.backup.PeerBackups;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.NetDb;
-import org.hollowmere.core.netdb.membership.Proxies;
+import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterProfile.Unlisted;
 import org.hollowmere.core.tunnel.client.CircuitManager;

@@ -1,11 +1,11 @@
 package org.hollowmere.core.netdb;
 
 import org.hollowmere.core.link.Link;
-import org.hollowmere.core.netdb.membership.CallProxy;
 import org.hollowmere.core.netdb.membership.MembershipSync;
-import org.hollowmere.core.netdb.membership.PeerRpc;
-import org.hollowmere.core.netdb.membership.Pong;
-import org.hollowmere.core.netdb.membership.SignedCall;
+import org.hollowmere.core.netdb.membership.rpc.CallProxy;
+import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
+import org.hollowmere.core.netdb.membership.rpc.Pong;
+import org.hollowmere.core.netdb.membership.rpc.SignedCall;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.VirtualNetwork;

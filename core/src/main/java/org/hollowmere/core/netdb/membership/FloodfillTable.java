@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FloodfillTable {
     /** Tables are compared bucket by bucket. A bucket is the top byte of a position. */
-    static final int BUCKETS = 256;
+    public static final int BUCKETS = 256;
 
     private static final int MAX_SUBNETS_PER_BUCKET = 128;
 
@@ -38,7 +38,8 @@ public final class FloodfillTable {
     private static final int MAX_FURTHER_MEMBERS_PER_BUCKET = 127;
 
     static final int MAX_PER_BUCKET = MAX_SUBNETS_PER_BUCKET + MAX_FURTHER_MEMBERS_PER_BUCKET;
-    static final int SMALL = 2 * FloodfillPromotion.WANTED;
+    public static final int SMALL = 24;
+    public static final int LARGE = 160;
 
     private static final int MAX_RECENT_CHANGES = 1_024;
 
@@ -66,6 +67,10 @@ public final class FloodfillTable {
 
     public static int bucket(long position) {
         return (int) (position >>> 56);
+    }
+
+    public int bucket(RouterInfo routerInfo) {
+        return bucket(position(routerInfo));
     }
 
     /** The part of a position that all members of its subnet share. */
@@ -98,12 +103,17 @@ public final class FloodfillTable {
     }
 
     /** Whether a router can afford to talk to every floodfill when something changes. */
-    boolean isSmall() {
+    public boolean isSmall() {
         return size < SMALL;
     }
 
+    /** Whether the network is so large that its floodfills need not stand in for relays. */
+    public boolean isLarge() {
+        return size >= LARGE && subnetCount() >= LARGE;
+    }
+
     /** The listener is called in the middle of a change, so it must not use the table. */
-    void onChanged(Runnable listener) {
+    public void onChanged(Runnable listener) {
         onChanged = listener;
     }
 
@@ -130,7 +140,7 @@ public final class FloodfillTable {
         return !recentChanges.isFull() && 4 * changed <= nearest.size();
     }
 
-    List<RouterInfo> all() {
+    public List<RouterInfo> all() {
         return slice(0, size);
     }
 
@@ -152,18 +162,18 @@ public final class FloodfillTable {
     }
 
     /** Whether this router has the position of its endpoint. */
-    boolean holds(Contact router) {
+    public boolean holds(Contact router) {
         RouterInfo held = at(position(router.endpoint()));
         return held != null && held.id().equals(router.id());
     }
 
     /** The floodfills in the subnet of this position. */
-    List<RouterInfo> members(long position) {
+    public List<RouterInfo> members(long position) {
         int from = firstFrom(subnet(position), 0, size);
         return slice(from, subnetEnd(subnet(position), from));
     }
 
-    List<RouterInfo> inBucket(int bucket) {
+    public List<RouterInfo> inBucket(int bucket) {
         return slice(bucketStart(bucket), bucketStart(bucket + 1));
     }
 
@@ -171,7 +181,7 @@ public final class FloodfillTable {
      * Whether a competing router holds this position. A new identity at the same endpoint is a successor, not a
      * competitor.
      */
-    boolean isContested(RouterInfo routerInfo) {
+    public boolean isContested(RouterInfo routerInfo) {
         RouterInfo incumbent = at(position(routerInfo));
         return incumbent != null && !routerInfo.maySucceed(incumbent);
     }
@@ -196,7 +206,7 @@ public final class FloodfillTable {
     }
 
     /** Does nothing if another router info has replaced it. */
-    void remove(RouterInfo routerInfo) {
+    public void remove(RouterInfo routerInfo) {
         long position = position(routerInfo);
         int index = firstFrom(position, 0, size);
         if (index == size || !routerInfos[index].equals(routerInfo)) return;
@@ -275,7 +285,7 @@ public final class FloodfillTable {
     }
 
     /** Up to {@code count} at random, from different subnets. */
-    List<RouterInfo> any(int count, Environment env) {
+    public List<RouterInfo> any(int count, Environment env) {
         int[] starts = subnetStarts();
         var drawn = new LinkedHashSet<Integer>();
         if (starts.length <= 4 * count) {

@@ -12,7 +12,7 @@ import org.hollowmere.core.wire.WireWriter;
 /** The messages of anti-entropy gossip: a question with bucket digests, and an answer with the buckets that differ. */
 public final class MembershipSync {
     /** An answer is truncated after the bucket that reaches this many router infos. */
-    static final int MAX_FLOODFILLS = 400;
+    public static final int MAX_FLOODFILLS = 400;
 
     public static final int MAX_RELAYS = 64;
 
@@ -39,11 +39,11 @@ public final class MembershipSync {
             return out.flag(wantsRelays).flag(wantsProbe).blob(routerInfo).toBytes();
         }
 
-        Question anonymous() {
+        public Question anonymous() {
             return new Question(firstBucket, digests, wantsRelays, false, new byte[0]);
         }
 
-        Question forVerifier() {
+        public Question forVerifier() {
             return new Question(firstBucket, digests, false, false, new byte[0]);
         }
 
@@ -93,7 +93,7 @@ public final class MembershipSync {
         }
 
         /** How many of the requested buckets it covers, from the first on. Fewer than all if it was truncated. */
-        int bucketsCovered(Question question) {
+        public int bucketsCovered(Question question) {
             if (floodfillCount() < MAX_FLOODFILLS) return question.digests.length;
             int last =
                     buckets.keySet().stream().mapToInt(question::indexOf).max().orElseThrow();

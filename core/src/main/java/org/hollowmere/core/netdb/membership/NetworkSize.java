@@ -13,6 +13,9 @@ public record NetworkSize(int relays, int floodfills) {
     /** In the smallest network two relays may be guards, and those hold no records. */
     public static final int MIN_FLOODFILLS = 3;
 
+    /** The most peers that a router saves, or starts with. */
+    public static final int MAX_SAVED_PEERS = 255;
+
     public boolean isTooSmall() {
         return relays < MIN_RELAYS || floodfills < MIN_FLOODFILLS;
     }

@@ -28,7 +28,7 @@ public final class Registrars {
      * One floodfill in each of the subnets nearest the key, such that their lists overlap. Any {@code point} will do,
      * and groups with the same one choose the same member of a subnet.
      */
-    static List<RouterInfo> group(FloodfillTable table, long key, int point) {
+    public static List<RouterInfo> group(FloodfillTable table, long key, int point) {
         return from(table, key, point, 1);
     }
 
@@ -48,7 +48,7 @@ public final class Registrars {
     }
 
     /** The part of the key space whose relays register in this subnet of floodfills. */
-    static double share(FloodfillTable table, long subnet) {
+    public static double share(FloodfillTable table, long subnet) {
         return share(table, subnet, 0, SUBNETS);
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.LyingFloodfill;
+import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;

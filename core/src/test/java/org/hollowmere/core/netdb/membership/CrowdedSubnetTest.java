@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.netdb.LyingFloodfill;
+import org.hollowmere.core.netdb.membership.relays.FloodfillPromotion;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
+import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
+import org.hollowmere.core.netdb.membership.rpc.Pong;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;

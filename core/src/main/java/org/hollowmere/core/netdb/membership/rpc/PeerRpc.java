@@ -1,0 +1,128 @@
+package org.hollowmere.core.netdb.membership.rpc;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.netdb.record.Parts;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests over a direct link to another router. They identify this router, so they are never made for a destination.
+ */
+public class PeerRpc {
+    static final int MAX_PARTS = 128;
+    private static final long ANSWER_WITHIN_MILLIS = 8_000;
+    private static final long BEHIND_MILLIS = 100;
+
+    /** Each call has exactly one answer or failure. A malformed answer is a failure. */
+    public interface Caller {
+        default void onCalling(long id) {}
+
+        void onAnswer(WireReader answer) throws Malformed;
+
+        void onFailure();
+    }
+
+    private record Call(Link link, Caller caller, Parts parts, Timer timeout) {}
+
+    private final Environment env;
+    private final Links links;
+    private final Map<Long, Call> open = new LinkedHashMap<>();
+
+    public PeerRpc(Environment env, Links links) {
+        this.env = env;
+        this.links = links;
+    }
+
+    public void call(Contact to, int type, byte[] question, Caller caller) {
+        call(type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to), type, question, caller);
+    }
+
+    /** Calls on a new link, since an existing one may be silent only because our own address has changed. */
+    public void callAfresh(Contact to, int type, byte[] question, Caller caller) {
+        call(links.dialApart(to), type, question, caller);
+    }
+
+    protected final void call(@Nullable Link link, int type, byte[] question, Caller caller) {
+        long id = env.random().nextLong();
+        caller.onCalling(id);
+        call(link, type, id, question, caller);
+    }
+
+    protected final void call(@Nullable Link link, int type, long id, byte[] question, Caller caller) {
+        if (link == null) {
+            env.timers().defer(caller::onFailure);
+            return;
+        }
+        open.put(
+                id,
+                new Call(link, caller, new Parts(MAX_PARTS), env.timers().after(ANSWER_WITHIN_MILLIS, () -> fail(id))));
+        link.send(frame(type, id, question));
+    }
+
+    public static byte[] frame(int type, long id, byte[] question) {
+        return new WireWriter().u8(type).i64(id).bytes(question).toBytes();
+    }
+
+    /** Whether any peer has been heard since then, which shows that our own connection works. */
+    public boolean heardSince(long time) {
+        return links.heardAt() > time;
+    }
+
+    /** Whether a call that was made then, and has just failed, shows anything of its target. */
+    public boolean couldCallSince(long time) {
+        return heardSince(time);
+    }
+
+    public boolean isUplinkBacklogged() {
+        return links.queueDelayMillis(Link.Priority.EXPEDITED) >= BEHIND_MILLIS;
+    }
+
+    /** A long answer is sent at best-effort priority. */
+    public static void answer(Link link, long id, byte[] answer) {
+        List<byte[]> parts = Parts.split(id, answer);
+        for (byte[] part : parts) sendPart(link, part, parts.size());
+    }
+
+    static void sendPart(Link link, byte[] part, int count) {
+        byte[] frame = NetDbFrame.of(NetDbFrame.RETURN, part);
+        link.send(frame, 0, frame.length, count > 8 ? Link.Priority.BEST_EFFORT : Link.Priority.EXPEDITED, null);
+    }
+
+    public void onReturn(Link link, long id, WireReader in) throws Malformed {
+        Call call = open.get(id);
+        byte[] answer = call == null || call.link != link ? null : call.parts.add(in);
+        if (call == null || answer == null) return;
+        open.remove(id);
+        call.timeout.cancel();
+        try {
+            call.caller.onAnswer(new WireReader(answer));
+        } catch (Malformed _) {
+            call.caller.onFailure();
+        }
+    }
+
+    public void onClosed(Link link) {
+        if (open.isEmpty()) return;
+        for (long id : List.copyOf(open.keySet())) {
+            Call call = open.get(id);
+            if (call != null && call.link == link) fail(id);
+        }
+    }
+
+    private void fail(long id) {
+        Call call = Objects.requireNonNull(open.remove(id));
+        call.timeout.cancel();
+        call.caller.onFailure();
+    }
+}

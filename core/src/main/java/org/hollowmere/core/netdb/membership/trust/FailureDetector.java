@@ -1,0 +1,148 @@
+package org.hollowmere.core.netdb.membership.trust;
+
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.netdb.membership.FloodfillTable;
+import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
+import org.hollowmere.core.netdb.membership.rpc.Pong;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * Removes dead floodfills from the table. As in SWIM, a peer's report only makes one a suspect; our own ping decides.
+ */
+public final class FailureDetector {
+    private static final int FIRST_AT_ONCE = 4;
+    private static final int MAX_AT_ONCE = 64;
+    /** A check stops after this many suspects prove alive, so a false report costs only a few pings. */
+    private static final int MAX_FALSE_ALARMS = 4;
+
+    /**
+     * Why floodfills are pinged. Except after a peer's report, a timeout counts only if another peer was heard
+     * meanwhile.
+     */
+    public enum Cause {
+        REPORT,
+        ROUTINE,
+        AUDIT
+    }
+
+    private final Timers timers;
+    private final PeerRpc peerRpc;
+    private final FloodfillTable table;
+    private final Set<RouterId> checking = new HashSet<>();
+    /** Those of {@link #checking} that enter the table if they answer. */
+    private final Set<RouterId> admitting = new HashSet<>();
+
+    private final ExpiringMap<RouterId, Boolean> alive;
+    /** Tombstones, kept until the removal has spread, so that gossip does not add these floodfills again. */
+    private final ExpiringMap<RouterId, RouterInfo> justDead;
+    /** Contacted occasionally, so that the sides of a partition find each other again. */
+    private final ExpiringMap<RouterId, RouterInfo> longDead;
+
+    public FailureDetector(Timers timers, PeerRpc peerRpc, FloodfillTable table) {
+        this.timers = timers;
+        this.peerRpc = peerRpc;
+        this.table = table;
+        alive = new ExpiringMap<>(timers, 4_000, 256);
+        justDead = new ExpiringMap<>(timers, 20_000, 2048);
+        longDead = new ExpiringMap<>(timers, 6 * 3_600_000, 32);
+    }
+
+    boolean justDied(RouterInfo routerInfo) {
+        RouterInfo dead = justDead.get(routerInfo.id());
+        return dead != null && dead.issuedAt() >= routerInfo.issuedAt();
+    }
+
+    public List<RouterInfo> longDead() {
+        return longDead.values();
+    }
+
+    public void onAlive(RouterId id) {
+        justDead.remove(id);
+        longDead.remove(id);
+    }
+
+    /** Adds a floodfill to the table if it answers a ping. */
+    void admitIfAlive(RouterInfo routerInfo) {
+        if (justDied(routerInfo) || checking.size() >= MAX_AT_ONCE || !checking.add(routerInfo.id())) return;
+        admitting.add(routerInfo.id());
+        Pong.ask(peerRpc, routerInfo.contact(), pong -> {
+            checking.remove(routerInfo.id());
+            if (!admitting.remove(routerInfo.id())) return;
+            if (pong == null || !pong.floodfill()) justDead.put(routerInfo.id(), routerInfo);
+            else if (!table.isContested(routerInfo)) table.put(routerInfo);
+        });
+    }
+
+    void cancelAdmissions() {
+        admitting.clear();
+    }
+
+    void declareDead(RouterInfo routerInfo) {
+        table.remove(routerInfo);
+        justDead.put(routerInfo.id(), routerInfo);
+        longDead.put(routerInfo.id(), routerInfo);
+    }
+
+    public void check(List<RouterInfo> suspects, Cause cause) {
+        new Probe(suspects.iterator(), cause).start();
+    }
+
+    /**
+     * Checks one list of suspects. Each dead one starts further checks, so a mass failure is found at an exponential
+     * rate.
+     */
+    private final class Probe {
+        private final Iterator<RouterInfo> suspects;
+        private final Cause cause;
+        private int falseAlarms;
+
+        Probe(Iterator<RouterInfo> suspects, Cause cause) {
+            this.suspects = suspects;
+            this.cause = cause;
+        }
+
+        void start() {
+            for (int i = table.isSmall() ? table.size() : FIRST_AT_ONCE; i > 0; i--) next();
+        }
+
+        void next() {
+            while (suspects.hasNext() && falseAlarms < MAX_FALSE_ALARMS && checking.size() < MAX_AT_ONCE) {
+                RouterInfo routerInfo = suspects.next();
+                if (alive.has(routerInfo.id())
+                        || !routerInfo.equals(table.at(table.position(routerInfo)))
+                        || !checking.add(routerInfo.id())) {
+                    continue;
+                }
+                long askedAt = timers.now();
+                Pong.Listener listener = pong -> {
+                    checking.remove(routerInfo.id());
+                    if (pong != null || cause == Cause.REPORT || peerRpc.couldCallSince(askedAt))
+                        onVerdict(routerInfo, pong != null && pong.floodfill());
+                };
+                if (cause == Cause.AUDIT) Pong.askAfresh(peerRpc, routerInfo.contact(), listener);
+                else Pong.ask(peerRpc, routerInfo.contact(), listener);
+                return;
+            }
+        }
+
+        private void onVerdict(RouterInfo routerInfo, boolean isAlive) {
+            if (isAlive) {
+                alive.put(routerInfo.id(), true);
+                falseAlarms++;
+            } else {
+                declareDead(routerInfo);
+                // A subnet's members tend to fail together, and mostly monitor only each other.
+                check(table.members(table.position(routerInfo)), cause);
+                next();
+                next();
+            }
+            next();
+        }
+    }
+}
