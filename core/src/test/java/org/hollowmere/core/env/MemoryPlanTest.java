@@ -64,8 +64,9 @@ class MemoryPlanTest {
                 * (300 + limit("netdb.record.AliasSlot.MAX_ENTRIES") * (ENTRY + 40));
         long incomplete = limit("netdb.record.Reassembly.MAX_INCOMPLETE")
                 * (ENTRY + limit("netdb.record.Parts.MAX_FOR_A_RECORD") * limit("netdb.record.Parts.SIZE"));
-        long registrations =
-                limit("netdb.membership.relays.Registrations.MAX_SUBNETS") * limit("wire.Internet.SLOTS") * (ENTRY + 350);
+        long registrations = limit("netdb.membership.relays.Registrations.MAX_SUBNETS")
+                * limit("wire.Internet.SLOTS")
+                * (ENTRY + 350);
 
         assertThat(records * record + publishersKeys + aliases + incomplete + registrations)
                 .isLessThan(PLAN.bytes(Use.RECORDS));

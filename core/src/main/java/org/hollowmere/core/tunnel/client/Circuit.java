@@ -198,6 +198,8 @@ public final class Circuit {
      * would draw new guards. A guard can make its link stall, so it is spared only while all others are silent too.
      */
     void penaliseHops() {
+        // A link that has measured long round trips, as in an earlier stall, is suspected seconds after the others.
+        if (circuits.isLineStalled()) stalledAt = circuits.env().now();
         boolean stalled = link.isSuspected() || stalledAt > circuits.env().now() - STALL_EXPLAINS_MILLIS;
         boolean excused = stalled && circuits.guards().waitsOutOutages();
         if (!excused || circuits.hasAnyoneAnsweredSince(stalledAt)) guard.onTunnelCarriedNothing();

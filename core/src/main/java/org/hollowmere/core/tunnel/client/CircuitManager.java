@@ -45,6 +45,7 @@ public final class CircuitManager {
     private final Environment env;
     private final Internet internet;
     private final Links links;
+    private long suspectedAt = Long.MIN_VALUE;
     private final BuildBudget budget;
     private final BuildPriority priority;
     private final Reputation reputation;
@@ -96,6 +97,7 @@ public final class CircuitManager {
     }
 
     public void onSuspected(Link link) {
+        suspectedAt = env.now();
         for (Circuit circuit : List.copyOf(all)) {
             if (circuit.link == link) circuit.onLinkSuspected();
         }
@@ -183,6 +185,11 @@ public final class CircuitManager {
                 || errand.witnesses().get().stream()
                         .anyMatch(witness -> roles().operatorOf(witness) == operator
                                 || roles().mayBeFarEndEvenIfNoneIsDead(witness));
+    }
+
+    /** Whether some link has become suspected, and nobody has answered since. */
+    boolean isLineStalled() {
+        return suspectedAt > links.answeredAt();
     }
 
     boolean hasAnyoneAnsweredSince(long time) {
