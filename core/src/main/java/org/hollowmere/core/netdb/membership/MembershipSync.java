@@ -8,6 +8,7 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of anti-entropy gossip: a question with bucket digests, and an answer with the buckets that differ. */
 public final class MembershipSync {
@@ -24,27 +25,41 @@ public final class MembershipSync {
      * @param firstBucket also the salt of the digests, so gossip draws it at random
      * @param digests of the buckets from {@code firstBucket} on, wrapping around
      * @param routerInfo the asker's, if it is a floodfill or wants a dial-back
+     * @param ids null if the answer must have whole buckets
      */
-    public record Question(int firstBucket, int[] digests, boolean wantsRelays, boolean wantsProbe, byte[] routerInfo) {
+    public record Question(
+            int firstBucket,
+            int[] digests,
+            boolean wantsRelays,
+            boolean wantsProbe,
+            byte[] routerInfo,
+            @Nullable ShortIds ids) {
+        public Question(int firstBucket, int[] digests, boolean wantsRelays, boolean wantsProbe, byte[] routerInfo) {
+            this(firstBucket, digests, wantsRelays, wantsProbe, routerInfo, null);
+        }
+
         public static Question read(WireReader in) throws Malformed {
             int firstBucket = in.u8();
             int[] digests = new int[in.u8() + 1];
             for (int i = 0; i < digests.length; i++) digests[i] = in.u16();
-            return in.end(new Question(firstBucket, digests, in.flag(), in.flag(), in.blob()));
+            return in.end(new Question(
+                    firstBucket, digests, in.flag(), in.flag(), in.blob(), in.flag() ? ShortIds.read(in) : null));
         }
 
         public byte[] toBytes() {
             var out = new WireWriter().u8(firstBucket).u8(digests.length - 1);
             for (int digest : digests) out.u16(digest);
-            return out.flag(wantsRelays).flag(wantsProbe).blob(routerInfo).toBytes();
+            out.flag(wantsRelays).flag(wantsProbe).blob(routerInfo).flag(ids != null);
+            return (ids == null ? out : ids.write(out)).toBytes();
         }
 
         public Question anonymous() {
-            return new Question(firstBucket, digests, wantsRelays, false, new byte[0]);
+            return new Question(firstBucket, digests, wantsRelays, false, new byte[0], ids);
         }
 
-        public Question forVerifier() {
-            return new Question(firstBucket, digests, false, false, new byte[0]);
+        /** The same comparison, and nothing else. */
+        public Question again(@Nullable ShortIds form) {
+            return new Question(firstBucket, digests, false, false, new byte[0], form);
         }
 
         public int bucket(int index) {
@@ -56,7 +71,7 @@ public final class MembershipSync {
             return digests[index] == table.digest(bucket(index), firstBucket);
         }
 
-        boolean covers(int bucket) {
+        public boolean covers(int bucket) {
             return indexOf(bucket) < digests.length;
         }
 
@@ -71,24 +86,38 @@ public final class MembershipSync {
      * @param caughtUp whether the sender's table is complete, so that an absent entry is significant
      * @param buckets the whole of each one that differs
      * @param relays those that have registered with the answering floodfill
+     * @param ids the differing buckets that are given by {@link ShortIds} instead
      */
-    public record Answer(boolean caughtUp, Map<Integer, List<RouterInfo>> buckets, List<RouterInfo> relays) {
+    public record Answer(
+            boolean caughtUp,
+            Map<Integer, List<RouterInfo>> buckets,
+            List<RouterInfo> relays,
+            Map<Integer, List<Long>> ids) {
+        public Answer(boolean caughtUp, Map<Integer, List<RouterInfo>> buckets, List<RouterInfo> relays) {
+            this(caughtUp, buckets, relays, Map.of());
+        }
+
         public static Answer read(WireReader in, RouterInfoReader routerInfos) throws Malformed {
             boolean caughtUp = in.flag();
             var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
             for (int count = in.u16(); count > 0; count--) {
                 buckets.put(in.u8(), readRouterInfos(in, FloodfillTable.MAX_PER_BUCKET, routerInfos));
             }
-            return in.end(new Answer(caughtUp, buckets, readRouterInfos(in, MAX_RELAYS, routerInfos)));
+            List<RouterInfo> relays = readRouterInfos(in, MAX_RELAYS, routerInfos);
+            var ids = new LinkedHashMap<Integer, List<Long>>();
+            for (int count = in.u16(); count > 0; count--) ids.put(in.u8(), ShortIds.readIds(in));
+            return in.end(new Answer(caughtUp, buckets, relays, ids));
         }
 
         public byte[] toBytes() {
             var out = new WireWriter(4096).flag(caughtUp).u16(buckets.size());
             buckets.forEach((bucket, routerInfos) -> writeRouterInfos(routerInfos, out.u8(bucket)));
-            return writeRouterInfos(relays, out).toBytes();
+            writeRouterInfos(relays, out).u16(ids.size());
+            ids.forEach((bucket, named) -> ShortIds.writeIds(named, out.u8(bucket)));
+            return out.toBytes();
         }
 
-        int floodfillCount() {
+        public int floodfillCount() {
             return buckets.values().stream().mapToInt(List::size).sum();
         }
 

@@ -1,18 +1,30 @@
 package org.hollowmere.core.netdb.membership.gossip;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.MembershipSync;
+import org.hollowmere.core.netdb.membership.MembershipSync.Answer;
+import org.hollowmere.core.netdb.membership.MembershipSync.Question;
 import org.hollowmere.core.netdb.membership.Report;
+import org.hollowmere.core.netdb.membership.ShortIds;
 import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.membership.self.LocalRouterInfo;
 import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a peer what its floodfill table has that ours lacks, and for its list of relays. */
+/**
+ * Asks a peer what its floodfill table has that ours lacks, and for its list of relays. A large table answers with
+ * {@link ShortIds}. The router infos that are new to us are then fetched, so listeners see only whole buckets.
+ */
 final class SyncClient {
     /** Receives the answer, or null after a failure. */
     @FunctionalInterface
@@ -32,6 +44,7 @@ final class SyncClient {
     private final LocalRouterInfo localInfo;
     private final MembershipSync.RouterInfoReader reader;
     private final Observer observer;
+    private final IdResolver resolver;
 
     SyncClient(
             Environment env,
@@ -46,6 +59,7 @@ final class SyncClient {
         this.localInfo = localInfo;
         this.reader = reader;
         this.observer = observer;
+        resolver = new IdResolver(env, table);
     }
 
     /**
@@ -62,21 +76,33 @@ final class SyncClient {
 
     void ask(Contact peer, int first, int[] digests, boolean wantsRelays, boolean mayProbe, Listener listener) {
         boolean probe = mayProbe && localInfo.takeProbeRequest();
-        var question =
-                new MembershipSync.Question(first, digests, wantsRelays, probe, localInfo.routerInfoToShow(probe));
+        var question = new Question(first, digests, wantsRelays, probe, localInfo.routerInfoToShow(probe), newIds());
         long askedAt = env.now();
-        send(peer, question, report -> {
-            observer.onOutcome(peer.withoutZeroRttKey(), askedAt, report);
-            listener.onOutcome(report);
-        });
+        new Exchange(peer, question, Map.of(), report -> {
+                    observer.onOutcome(peer.withoutZeroRttKey(), askedAt, report);
+                    listener.onOutcome(report);
+                })
+                .start();
     }
 
-    /** Puts an earlier question to another peer. The observer is not told. */
+    /** Asks another peer about the buckets in which an earlier answer differed. The observer is not told. */
     void repeat(Report earlier, Contact peer, Listener listener) {
-        send(peer, earlier.question().forVerifier(), listener);
+        Map<Integer, List<RouterInfo>> claimed = earlier.answer().buckets();
+        ShortIds ids = newIds();
+        List<Long> expected = claimed.values().stream()
+                .filter(bucket -> bucket.size() > 2)
+                .limit(ShortIds.MAX_IN_QUESTION)
+                .map(bucket -> ids.of(bucket, env.crypto()))
+                .toList();
+        Question question = earlier.question().again(new ShortIds(ids.salt(), expected, List.of()));
+        new Exchange(peer, question, claimed, listener).start();
     }
 
-    private void send(Contact peer, MembershipSync.Question question, Listener listener) {
+    private ShortIds newIds() {
+        return new ShortIds(Bytes.random(env.random(), ShortIds.SALT), List.of(), List.of());
+    }
+
+    private void send(Contact peer, Question question, Listener listener) {
         Contact plain = peer.withoutZeroRttKey();
         peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
             @Override
@@ -87,7 +113,9 @@ final class SyncClient {
             @Override
             public void onAnswer(WireReader in) throws Malformed {
                 if (question.wantsProbe()) localInfo.reachability().onRequestAnswered();
-                listener.onOutcome(new Report(plain, question, MembershipSync.Answer.read(in, reader)));
+                Answer answer = Answer.read(in, reader);
+                resolver.remember(answer);
+                listener.onOutcome(new Report(plain, question, answer));
             }
 
             @Override
@@ -95,5 +123,57 @@ final class SyncClient {
                 listener.onOutcome(null);
             }
         });
+    }
+
+    /** A question, and the calls that make its answer whole. */
+    private final class Exchange {
+        private final Contact peer;
+        private final Question question;
+        private final ShortIds ids;
+        /** If there are any, no other bucket matters. */
+        private final Map<Integer, List<RouterInfo>> expected;
+
+        private final Listener listener;
+        private boolean fetched;
+
+        Exchange(Contact peer, Question question, Map<Integer, List<RouterInfo>> expected, Listener listener) {
+            this.peer = peer.withoutZeroRttKey();
+            this.question = question;
+            this.ids = Objects.requireNonNull(question.ids());
+            this.expected = expected;
+            this.listener = listener;
+        }
+
+        void start() {
+            call(question, answer -> {
+                if (!expected.isEmpty()) answer.ids().keySet().retainAll(expected.keySet());
+                complete(answer);
+            });
+        }
+
+        private void complete(Answer answer) {
+            IdResolver.Result result = resolver.resolve(answer, ids, expected);
+            if (result.unknown().isEmpty()) {
+                finish(result.answer());
+            } else if (!fetched && result.unknown().size() <= ShortIds.MAX_IN_QUESTION) {
+                fetched = true;
+                call(question.again(new ShortIds(ids.salt(), List.of(), result.unknown())), _ -> complete(answer));
+            } else {
+                call(
+                        question.again(null),
+                        whole -> finish(new Answer(whole.caughtUp(), whole.buckets(), answer.relays())));
+            }
+        }
+
+        private void call(Question asked, Consumer<Answer> onAnswer) {
+            send(peer, asked, report -> {
+                if (report == null) finish(null);
+                else onAnswer.accept(report.answer());
+            });
+        }
+
+        private void finish(@Nullable Answer answer) {
+            listener.onOutcome(answer == null ? null : new Report(peer, question, answer));
+        }
     }
 }

@@ -4,12 +4,14 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.FairTokenBucket;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.MembershipSync;
 import org.hollowmere.core.netdb.membership.Registrars;
+import org.hollowmere.core.netdb.membership.ShortIds;
 import org.hollowmere.core.netdb.membership.gossip.MembershipGossip;
 import org.hollowmere.core.netdb.membership.relays.Registrations;
 import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
@@ -30,6 +32,10 @@ public final class MembershipServer {
     /** Checking a router info's signature takes the router's thread, and one packet holds nine. */
     static final int CHECKS_PER_SECOND = 500;
 
+    /** In what they cost to send. */
+    private static final int IDS_PER_ROUTER_INFO = 16;
+
+    private final Crypto crypto;
     private final FloodfillTable table;
     private final TableJudge judge;
     private final MembershipGossip gossip;
@@ -53,6 +59,7 @@ public final class MembershipServer {
             PeerRpc peerRpc,
             MembershipSync.RouterInfoReader routerInfoReader,
             int upKbit) {
+        this.crypto = env.crypto();
         this.table = table;
         this.judge = judge;
         this.gossip = gossip;
@@ -93,8 +100,13 @@ public final class MembershipServer {
         // Under backlog, omit the list. It is most of an answer, and a late answer would get us declared dead.
         boolean lists = question.wantsRelays() && !peerRpc.isUplinkBacklogged();
         List<RouterInfo> listed = lists ? registrations.list() : List.of();
-        budget.onServed(link, 1 + routerInfos + listed.size());
-        answer.accept(new MembershipSync.Answer(judge.isCaughtUp(), buckets, listed).toBytes());
+        var reply = new MembershipSync.Answer(judge.isCaughtUp(), buckets, listed);
+        ShortIds ids = question.ids();
+        // With under one entry to a bucket, ids would save nothing, and cost the asker a second call.
+        if (ids != null && table.size() >= FloodfillTable.BUCKETS) reply = ids.shorten(reply, crypto);
+        int omitted = routerInfos - reply.floodfillCount();
+        budget.onServed(link, 1 + reply.floodfillCount() + omitted / IDS_PER_ROUTER_INFO + listed.size());
+        answer.accept(reply.toBytes());
     }
 
     /**
