@@ -37,6 +37,14 @@ public final class MembershipGossip {
     /** A relay list is ten times the size of the rest of an exchange, so a stable router seldom fetches any. */
     private static final long LIST_INTERVAL_MILLIS = 90_000;
 
+    /** An unlisted router with a large table compares all of it only so often, unless a sample shows that much has changed. */
+    private static final long THRIFTY_COMPARISON_MILLIS = 120_000;
+    /** It needs the lists only for a new guard or a new destination's first tunnels. */
+    private static final long THRIFTY_LIST_INTERVAL_MILLIS = 600_000;
+
+    private static final int ENTRIES_IN_SAMPLE = 128;
+    /** Of a sample's buckets, which are at least twice as many. That takes a change of about a tenth of the table. */
+    private static final int CHANGED_TO_COMPARE_ALL = 8;
     /** Any floodfill can claim that the network has grown, and each such claim costs a list from every floodfill. */
     private static final long MIN_GROWTH_REFRESH_GAP_MILLIS = 10_000;
 
@@ -72,6 +80,7 @@ public final class MembershipGossip {
     private long interval = MIN_INTERVAL_MILLIS;
     private int silentRounds;
     private long listAskedAt;
+    private long compareAllAt = Long.MIN_VALUE;
     private long listsRefreshedAt = Long.MIN_VALUE;
 
     public MembershipGossip(
@@ -135,6 +144,7 @@ public final class MembershipGossip {
 
     private void suspectTable() {
         if (!judge.isCaughtUp() || !suspicions.take()) return;
+        if (isThrifty()) fetchLists(RelaySample.MIN_GROUPS_FOR_WIDE);
         monitor.audit();
         hurry(ALERT_INTERVAL_MILLIS, Math.min(interval, ALERT_INTERVAL_MILLIS));
     }
@@ -175,18 +185,46 @@ public final class MembershipGossip {
     }
 
     private void sync(Contact peer, boolean ofRound) {
-        boolean calm = localInfo.isFloodfill() || (interval >= MAX_INTERVAL_MILLIS && !table.isSmall());
-        long listInterval = relays.isThin() ? MAX_INTERVAL_MILLIS : LIST_INTERVAL_MILLIS;
-        boolean wantsRelays = !calm || !relays.isWide() || env.now() - listAskedAt + interval > listInterval;
+        boolean wantsRelays = env.now() - listAskedAt + interval > listInterval();
         if (wantsRelays) listAskedAt = env.now();
         // In a large table one list alone would overlap no other.
         if (wantsRelays && ofRound && !table.isSmall()) fetchLists(1);
         boolean itsList = wantsRelays && (table.isSmall() || !table.holds(peer));
-        client.compare(peer, FloodfillTable.BUCKETS, itsList, ofRound, report -> {
-            if (report != null) verify(report);
+        boolean samples = ofRound && isThrifty() && env.now() < compareAllAt;
+        int buckets = samples
+                ? Math.max(2 * CHANGED_TO_COMPARE_ALL, FloodfillTable.BUCKETS * ENTRIES_IN_SAMPLE / table.size())
+                : FloodfillTable.BUCKETS;
+        client.compare(peer, buckets, itsList, ofRound, report -> {
+            if (report != null && samples) onSample(report);
+            else if (report != null) onComparison(report);
             else if (ofRound && (silentRounds > 0 || table.holds(peer)))
                 hurry(ALERT_INTERVAL_MILLIS, ALERT_INTERVAL_MILLIS / 2);
         });
+    }
+
+    private long listInterval() {
+        if (isThrifty() && relays.isFull()) return THRIFTY_LIST_INTERVAL_MILLIS;
+        boolean calm = localInfo.isFloodfill() || isThrifty() || (interval >= MAX_INTERVAL_MILLIS && !table.isSmall());
+        if (!calm || !relays.isWide()) return 0;
+        if (relays.isThin()) return MAX_INTERVAL_MILLIS;
+        return isThrifty() ? THRIFTY_LIST_INTERVAL_MILLIS : LIST_INTERVAL_MILLIS;
+    }
+
+    private boolean isThrifty() {
+        return localInfo.isClient() && table.isLarge();
+    }
+
+    /** Floodfills count on everyone's learning of a large change within 45 s. */
+    private void onSample(Report sample) {
+        if (sample.answer().buckets().size() <= CHANGED_TO_COMPARE_ALL) return;
+        compareAllAt = env.now();
+        sync(sample.peer(), false);
+    }
+
+    private void onComparison(Report report) {
+        boolean whole = report.answer().bucketsCovered(report.question()) == FloodfillTable.BUCKETS;
+        compareAllAt = env.now() + (whole ? THRIFTY_COMPARISON_MILLIS : 0);
+        verify(report);
     }
 
     private void crossCheck(Contact outsider, List<Contact> others) {

@@ -199,6 +199,11 @@ public final class RelaySample implements RelayList {
         return thin;
     }
 
+    /** Whether a further list could only replace another. */
+    public boolean isFull() {
+        return lists.size() >= MAX_LISTS;
+    }
+
     /** The candidates, and the relays that only one list names. These may be asked, but must not be hops. */
     public List<Entry> all() {
         if (changed) merge();
