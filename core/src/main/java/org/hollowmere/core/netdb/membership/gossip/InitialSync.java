@@ -65,6 +65,7 @@ final class InitialSync {
         this.judge = judge;
         this.onSlice = onSlice;
         startedAt = env.now();
+        env.timers().after(0, () -> client.prefetch(SLICES));
         next = env.timers().after(0, this::round);
         silent = new ExpiringMap<>(env.timers(), SKIP_SILENT_MILLIS, 128);
     }
@@ -103,10 +104,11 @@ final class InitialSync {
         List<Contact> alive = someOf(voters.stream());
         boolean first = pending.isEmpty() && !hasVoters();
         for (int slice = 0; slice < SLICES; slice++) {
-            if (isDecided(slice)) continue;
+            if (isDecided(slice) || hasEnoughOnTheWay(slice)) continue;
             if (!isPendingAtAny(slice, alive)) round.askOneOf(alive, slice);
             round.askOneOf(introducers, slice);
-            if (first) round.askOneOf(introducers, slice);
+            // Two large tables nearly always differ somewhere, so the third voter is asked at once.
+            for (int more = first ? 2 : 0; more > 0; more--) round.askOneOf(introducers, slice);
             if (!isPending(slice) || age() > RestartTimers.FIRST_PEERS_TIMEOUT) {
                 round.askOneOf(named, slice);
                 round.askOneOf(named, slice);
@@ -135,6 +137,11 @@ final class InitialSync {
 
     private boolean isDecided(int slice) {
         return buckets(slice).allMatch(judge::isDecided);
+    }
+
+    private boolean hasEnoughOnTheWay(int slice) {
+        int last = (slice + 1) * SLICE_BUCKETS - 1;
+        return client.answersOnTheWay(last) >= Math.max(1, judge.votesToDecide(last));
     }
 
     private boolean isPending(int slice) {

@@ -303,12 +303,15 @@ public final class MembershipGossip {
      */
     private void onCaughtUp() {
         next.after(env.jitter(MIN_INTERVAL_MILLIS / 2));
+        listAskedAt = env.now();
         if (table.isSmall()) {
             fetchLists(RelaySample.MAX_GROUPS);
-            return;
+        } else if (table.isLarge()) {
+            fetchLists(relays.groupsForWide());
+        } else {
+            if (!relays.isWide()) fetchLists(RelaySample.MIN_GROUPS_FOR_WIDE);
+            refreshListsSoon();
         }
-        if (!relays.isWide()) fetchLists(RelaySample.MIN_GROUPS_FOR_WIDE);
-        refreshListsSoon();
     }
 
     private void onVerified(int behindBy) {

@@ -1,8 +1,10 @@
 package org.hollowmere.core.netdb.membership.gossip;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
@@ -45,6 +47,9 @@ final class SyncClient {
     private final MembershipSync.RouterInfoReader reader;
     private final Observer observer;
     private final IdResolver resolver;
+    private final Downloads downloads;
+    /** Those whose peers have answered with ids that are not all resolved yet. */
+    private final Set<Exchange> completing = new LinkedHashSet<>();
 
     SyncClient(
             Environment env,
@@ -60,6 +65,7 @@ final class SyncClient {
         this.reader = reader;
         this.observer = observer;
         resolver = new IdResolver(env, table);
+        downloads = new Downloads(env.timers());
     }
 
     /**
@@ -98,13 +104,39 @@ final class SyncClient {
         new Exchange(peer, question, claimed, listener).start();
     }
 
+    /**
+     * Fetches the table's router infos from the proxies, if there are any, which is quicker than through them and not
+     * charged to our subnet. That is nobody's vote. It only gives the voters' ids something to name.
+     */
+    void prefetch(int slices) {
+        List<Contact> proxies = env.sample(peerRpc.proxies(), slices);
+        int buckets = FloodfillTable.BUCKETS / slices;
+        for (int slice = 0; slice < slices && !proxies.isEmpty(); slice++) {
+            var question = new Question(slice * buckets, new int[buckets], false, false, new byte[0]);
+            send(proxies.get(slice % proxies.size()), question, _ -> {});
+        }
+    }
+
+    /** How many peers have answered about this bucket, and can still be expected to reach their listeners. */
+    long answersOnTheWay(int bucket) {
+        return completing.stream()
+                .filter(each -> each.question.covers(bucket) && !each.isOverdue())
+                .count();
+    }
+
     private ShortIds newIds() {
         return new ShortIds(Bytes.random(env.random(), ShortIds.SALT), List.of(), List.of());
     }
 
     private void send(Contact peer, Question question, Listener listener) {
         Contact plain = peer.withoutZeroRttKey();
+        Downloads.Download download = question.ids() == null ? downloads.begin(plain, question) : null;
         peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
+            @Override
+            public void onPart() {
+                if (download != null) download.onPart();
+            }
+
             @Override
             public void onCalling(long id) {
                 if (question.wantsProbe()) localInfo.reachability().onRequested(id);
@@ -115,11 +147,13 @@ final class SyncClient {
                 if (question.wantsProbe()) localInfo.reachability().onRequestAnswered();
                 Answer answer = Answer.read(in, reader);
                 resolver.remember(answer);
+                if (download != null) download.end();
                 listener.onOutcome(new Report(plain, question, answer));
             }
 
             @Override
             public void onFailure() {
+                if (download != null) download.end();
                 listener.onOutcome(null);
             }
         });
@@ -134,6 +168,7 @@ final class SyncClient {
         private final Map<Integer, List<RouterInfo>> expected;
 
         private final Listener listener;
+        private long answeredAt;
         private boolean fetched;
 
         Exchange(Contact peer, Question question, Map<Integer, List<RouterInfo>> expected, Listener listener) {
@@ -147,11 +182,21 @@ final class SyncClient {
         void start() {
             call(question, answer -> {
                 if (!expected.isEmpty()) answer.ids().keySet().retainAll(expected.keySet());
+                answeredAt = env.now();
+                completing.add(this);
                 complete(answer);
             });
         }
 
+        boolean isOverdue() {
+            return env.now() - answeredAt >= Downloads.DEADLINE_MILLIS;
+        }
+
         private void complete(Answer answer) {
+            if (!answer.ids().isEmpty()
+                    && !fetched
+                    && !isOverdue()
+                    && downloads.await(question.firstBucket(), () -> complete(answer))) return;
             IdResolver.Result result = resolver.resolve(answer, ids, expected);
             if (result.unknown().isEmpty()) {
                 finish(result.answer());
@@ -173,6 +218,7 @@ final class SyncClient {
         }
 
         private void finish(@Nullable Answer answer) {
+            completing.remove(this);
             listener.onOutcome(answer == null ? null : new Report(peer, question, answer));
         }
     }

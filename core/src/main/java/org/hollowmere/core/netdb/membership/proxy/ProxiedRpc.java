@@ -82,6 +82,11 @@ public final class ProxiedRpc extends PeerRpc {
         else new Forwarding(to, type, question, caller, links::dialApart).tryAnother();
     }
 
+    @Override
+    public List<Contact> proxies() {
+        return proxies.all().toList();
+    }
+
     /** Holders of backups may answer while every proxy is dead, and anybody may be heard while the uplink stalls. */
     @Override
     public boolean couldCallSince(long time) {
@@ -90,6 +95,11 @@ public final class ProxiedRpc extends PeerRpc {
 
     private Caller noting(Contact proxy, Caller caller) {
         return new Caller() {
+            @Override
+            public void onPart() {
+                caller.onPart();
+            }
+
             @Override
             public void onAnswer(WireReader answer) throws Malformed {
                 search.onOutcome(proxy, true);
@@ -123,7 +133,10 @@ public final class ProxiedRpc extends PeerRpc {
         private final Caller caller;
         private final Function<Contact, @Nullable Link> dial;
         private final Set<Long> tried = new HashSet<>();
-        private final Timer hedge = env.timers().timer(this::tryAnother);
+        private final Timer hedge = env.timers().timer(this::hedge);
+        /** To the last proxy that was tried, if that was not known to answer. */
+        private @Nullable Link untried;
+
         private int awaited;
         /** The tries through proxies that answer, and that have not since fallen silent. */
         private int soundTries;
@@ -157,6 +170,14 @@ public final class ProxiedRpc extends PeerRpc {
             }
         }
 
+        /** A proxy that has finished its handshake by now has as long as any other. */
+        private void hedge() {
+            boolean connected = untried != null && untried.isProven();
+            untried = null;
+            if (connected) hedge.after(HEDGE_MILLIS - HEDGE_UNTRIED_MILLIS);
+            else tryAnother();
+        }
+
         private void tryThrough(Contact proxy) {
             boolean sound = proxies.isAnswering(proxy);
             tried.add(proxies.subnet(proxy));
@@ -166,7 +187,14 @@ public final class ProxiedRpc extends PeerRpc {
             hedge.after(type == NetDbFrame.PING ? 0 : sound ? HEDGE_MILLIS : HEDGE_UNTRIED_MILLIS);
             var call = new SignedCall(env.random().nextLong(), type, question);
             byte[] request = call.requestFor(to);
-            call(dial.apply(proxy), NetDbFrame.FORWARD, call.id(), request, noting(proxy, new Caller() {
+            Link link = dial.apply(proxy);
+            untried = sound || type == NetDbFrame.PING ? null : link;
+            call(link, NetDbFrame.FORWARD, call.id(), request, noting(proxy, new Caller() {
+                @Override
+                public void onPart() {
+                    caller.onPart();
+                }
+
                 @Override
                 public void onAnswer(WireReader signed) throws Malformed {
                     byte[] answer = call.verify(signed.rest(), to.id(), env.crypto());

@@ -199,6 +199,13 @@ public final class RelaySample implements RelayList {
         return thin;
     }
 
+    /** How many groups of lists like those so far would make a sample that is not {@linkplain #isThin thin}. */
+    public int groupsForWide() {
+        if (lists.isEmpty()) return MIN_GROUPS_FOR_WIDE;
+        int perList = Math.max(1, listed().size() / lists.size());
+        return Math.clamp(Math.ceilDiv(3 * THIN_BELOW / 2, perList), MIN_GROUPS_FOR_WIDE, MAX_GROUPS);
+    }
+
     /** Whether a further list could only replace another. */
     public boolean isFull() {
         return lists.size() >= MAX_LISTS;

@@ -28,6 +28,9 @@ public class PeerRpc {
     public interface Caller {
         default void onCalling(long id) {}
 
+        /** A part of the answer has come, but not the last. */
+        default void onPart() {}
+
         void onAnswer(WireReader answer) throws Malformed;
 
         void onFailure();
@@ -74,6 +77,11 @@ public class PeerRpc {
         return new WireWriter().u8(type).i64(id).bytes(question).toBytes();
     }
 
+    /** The routers through which all other calls pass, if there are any. */
+    public List<Contact> proxies() {
+        return List.of();
+    }
+
     /** Whether any peer has been heard since then, which shows that our own connection works. */
     public boolean heardSince(long time) {
         return links.heardAt() > time;
@@ -101,8 +109,12 @@ public class PeerRpc {
 
     public void onReturn(Link link, long id, WireReader in) throws Malformed {
         Call call = open.get(id);
-        byte[] answer = call == null || call.link != link ? null : call.parts.add(in);
-        if (call == null || answer == null) return;
+        if (call == null || call.link != link) return;
+        byte[] answer = call.parts.add(in);
+        if (answer == null) {
+            call.caller.onPart();
+            return;
+        }
         open.remove(id);
         call.timeout.cancel();
         try {

@@ -121,6 +121,11 @@ public final class TableJudge {
         return given.size() > MAJORITY || new HashSet<>(given).size() < given.size();
     }
 
+    /** How many more votes are sure to decide the bucket. */
+    public int votesToDecide(int bucket) {
+        return MAJORITY + 1 - firstVotes.on(bucket).size();
+    }
+
     public boolean needsVote(long subnet, int bucket) {
         return !firstVotes.on(bucket).containsKey(subnet) && !isDecided(bucket);
     }

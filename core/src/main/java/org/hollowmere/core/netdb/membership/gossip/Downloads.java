@@ -1,0 +1,74 @@
+package org.hollowmere.core.netdb.membership.gossip;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.membership.MembershipSync.Question;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+
+/** The open questions for whole buckets. While the parts of one are arriving, nobody else is asked for the same. */
+final class Downloads {
+    /** However its parts arrive, since a liar could trickle them. */
+    static final long DEADLINE_MILLIS = 5_000;
+    /** Longer than a handshake and a call, or than a phone's line stalls. */
+    private static final long PATIENCE_MILLIS = 1_500;
+
+    final class Download {
+        private final Contact peer;
+        private final Question question;
+        private final long deadline = timers.now() + DEADLINE_MILLIS;
+        private long awaitedUntil = timers.now() + PATIENCE_MILLIS;
+
+        private Download(Contact peer, Question question) {
+            this.peer = peer;
+            this.question = question;
+        }
+
+        /** One peer's answers queue behind each other, so a part of any counts for all. */
+        void onPart() {
+            for (Download each : open) {
+                if (each.peer.equals(peer)) each.awaitedUntil = Math.min(each.deadline, timers.now() + PATIENCE_MILLIS);
+            }
+        }
+
+        void end() {
+            open.remove(this);
+            if (!waiting.isEmpty()) wake.after(0);
+        }
+    }
+
+    private final Timers timers;
+    private final Timer wake;
+    /** Each is an open call, and each that waits has come of one. */
+    private final List<Download> open = new ArrayList<>();
+
+    private final List<Runnable> waiting = new ArrayList<>();
+
+    Downloads(Timers timers) {
+        this.timers = timers;
+        wake = timers.timer(this::wake);
+    }
+
+    Download begin(Contact peer, Question question) {
+        open.add(new Download(peer, question));
+        return open.getLast();
+    }
+
+    /** If this bucket is on its way, returns true, and runs {@code retry} when it may have come or is overdue. */
+    boolean await(int bucket, Runnable retry) {
+        for (Download each : open) {
+            if (!each.question.covers(bucket) || timers.now() >= each.awaitedUntil) continue;
+            waiting.add(retry);
+            wake.noLaterThan(each.awaitedUntil);
+            return true;
+        }
+        return false;
+    }
+
+    private void wake() {
+        List<Runnable> due = List.copyOf(waiting);
+        waiting.clear();
+        due.forEach(Runnable::run);
+    }
+}
