@@ -19,6 +19,7 @@ import org.hollowmere.core.netdb.membership.server.DialBackServer;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -59,12 +60,38 @@ class MembershipVectorsTest {
         assertThat(MembershipSync.Answer.read(in, bytes -> RouterInfo.read(bytes, crypto)))
                 .isEqualTo(answer);
 
+        shortIds(question, answer, floodfill);
+
         vectors.section("The floodfill answers the relay's PING. Its wall clock shows the network time.");
         byte[] pong = vectors.hex(
                 "answer to PING", new Pong(Vectors.NOW, relay.contact().endpoint(), true).toBytes());
         frames(relay, question, pong);
         proxiedCall(floodfill, pong);
         vectors.assertPublished();
+    }
+
+    private void shortIds(MembershipSync.Question question, MembershipSync.Answer answer, RouterInfo floodfill)
+            throws Malformed {
+        vectors.section(
+                "The same comparison by ids, and the same answer. Then a verifier's question, which expects that\n"
+                        + "bucket 254, and one that wants the floodfill's router info.");
+        byte[] salt = vectors.hex("salt", Bytes.ascii("sixteen bytes..."));
+        var plain = new ShortIds(salt, List.of(), List.of());
+        var forms = new LinkedHashMap<String, ShortIds>();
+        forms.put("by ids", plain);
+        forms.put("expecting", new ShortIds(salt, List.of(plain.of(List.of(floodfill), crypto)), List.of()));
+        forms.put("wanting", new ShortIds(salt, List.of(), List.of(plain.of(floodfill, crypto))));
+        for (var form : forms.entrySet()) {
+            var asked = question.again(form.getValue());
+            assertSameFields(
+                    MembershipSync.Question.read(
+                            new WireReader(vectors.hex("question " + form.getKey(), asked.toBytes()))),
+                    asked);
+            var sent = form.getValue().shorten(answer, crypto);
+            var in = new WireReader(vectors.hex("answer " + form.getKey(), sent.toBytes()));
+            assertThat(MembershipSync.Answer.read(in, bytes -> RouterInfo.read(bytes, crypto)))
+                    .isEqualTo(sent);
+        }
     }
 
     private void frames(RouterInfo relay, MembershipSync.Question question, byte[] pong) {

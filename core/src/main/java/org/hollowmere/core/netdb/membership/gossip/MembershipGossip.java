@@ -191,15 +191,14 @@ public final class MembershipGossip {
         if (wantsRelays && ofRound && !table.isSmall()) fetchLists(1);
         boolean itsList = wantsRelays && (table.isSmall() || !table.holds(peer));
         boolean samples = ofRound && isThrifty() && env.now() < compareAllAt;
-        int buckets = samples
-                ? Math.max(2 * CHANGED_TO_COMPARE_ALL, FloodfillTable.BUCKETS * ENTRIES_IN_SAMPLE / table.size())
-                : FloodfillTable.BUCKETS;
-        client.compare(peer, buckets, itsList, ofRound, report -> {
+        SyncClient.Listener listener = report -> {
             if (report != null && samples) onSample(report);
             else if (report != null) onComparison(report);
             else if (ofRound && (silentRounds > 0 || table.holds(peer)))
                 hurry(ALERT_INTERVAL_MILLIS, ALERT_INTERVAL_MILLIS / 2);
-        });
+        };
+        if (samples) client.sample(peer, bucketsInSample(), listener);
+        else client.compare(peer, FloodfillTable.BUCKETS, itsList, ofRound, listener);
     }
 
     private long listInterval() {
@@ -214,9 +213,13 @@ public final class MembershipGossip {
         return localInfo.isClient() && table.isLarge();
     }
 
+    private int bucketsInSample() {
+        return Math.max(2 * CHANGED_TO_COMPARE_ALL, FloodfillTable.BUCKETS * ENTRIES_IN_SAMPLE / table.size());
+    }
+
     /** Floodfills count on everyone's learning of a large change within 45 s. */
     private void onSample(Report sample) {
-        if (sample.answer().buckets().size() <= CHANGED_TO_COMPARE_ALL) return;
+        if (sample.answer().buckets().size() + sample.answer().ids().size() <= CHANGED_TO_COMPARE_ALL) return;
         compareAllAt = env.now();
         sync(sample.peer(), false);
     }
@@ -316,7 +319,8 @@ public final class MembershipGossip {
 
     private void onVerified(int behindBy) {
         // The table was far behind, so more changes are likely.
-        if (behindBy > Math.max(1, table.size() / 20)) hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS);
+        if (behindBy > Math.clamp(table.size() / 20, 1, MembershipSync.MAX_FLOODFILLS / 10))
+            hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS);
         onProgress.run();
     }
 

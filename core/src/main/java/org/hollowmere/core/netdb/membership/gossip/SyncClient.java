@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.membership.gossip;
 
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,20 +76,22 @@ final class SyncClient {
      */
     void compare(Contact peer, int buckets, boolean wantsRelays, boolean mayProbe, Listener listener) {
         int first = env.random().nextInt(FloodfillTable.BUCKETS);
-        int[] digests = new int[buckets];
-        for (int i = 0; i < buckets; i++) digests[i] = table.digest((first + i) % FloodfillTable.BUCKETS, first);
-        ask(peer, first, digests, wantsRelays, mayProbe, listener);
+        ask(peer, first, digests(first, buckets), wantsRelays, mayProbe, listener);
+    }
+
+    /** Only finds out which of so many buckets differ. The ids in the answer are left as they are. */
+    void sample(Contact peer, int buckets, Listener listener) {
+        int first = env.random().nextInt(FloodfillTable.BUCKETS);
+        send(
+                peer,
+                new Question(first, digests(first, buckets), false, false, new byte[0], newIds()),
+                observing(peer, listener));
     }
 
     void ask(Contact peer, int first, int[] digests, boolean wantsRelays, boolean mayProbe, Listener listener) {
         boolean probe = mayProbe && localInfo.takeProbeRequest();
         var question = new Question(first, digests, wantsRelays, probe, localInfo.routerInfoToShow(probe), newIds());
-        long askedAt = env.now();
-        new Exchange(peer, question, Map.of(), report -> {
-                    observer.onOutcome(peer.withoutZeroRttKey(), askedAt, report);
-                    listener.onOutcome(report);
-                })
-                .start();
+        new Exchange(peer, question, Map.of(), observing(peer, listener)).start();
     }
 
     /** Asks another peer about the buckets in which an earlier answer differed. The observer is not told. */
@@ -122,6 +125,20 @@ final class SyncClient {
         return completing.stream()
                 .filter(each -> each.question.covers(bucket) && !each.isOverdue())
                 .count();
+    }
+
+    private int[] digests(int first, int buckets) {
+        int[] digests = new int[buckets];
+        Arrays.setAll(digests, i -> table.digest((first + i) % FloodfillTable.BUCKETS, first));
+        return digests;
+    }
+
+    private Listener observing(Contact peer, Listener listener) {
+        long askedAt = env.now();
+        return report -> {
+            observer.onOutcome(peer.withoutZeroRttKey(), askedAt, report);
+            listener.onOutcome(report);
+        };
     }
 
     private ShortIds newIds() {

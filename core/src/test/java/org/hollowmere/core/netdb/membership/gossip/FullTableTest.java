@@ -1,0 +1,231 @@
+package org.hollowmere.core.netdb.membership.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.netdb.LyingFloodfill;
+import org.hollowmere.core.netdb.membership.FloodfillTable;
+import org.hollowmere.core.netdb.membership.MembershipSync;
+import org.hollowmere.core.netdb.membership.MembershipSync.Answer;
+import org.hollowmere.core.netdb.membership.MembershipSync.Question;
+import org.hollowmere.core.netdb.membership.Registrars;
+import org.hollowmere.core.netdb.membership.ShortIds;
+import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** One real client among 2,400 scripted floodfills, which share a table and serve nothing else. */
+@Tag("slow")
+class FullTableTest {
+    private static final int FLOODFILLS = 2_400;
+    private static final int RELAYS = 22_000;
+    private static final long AWAKE_MILLIS = 10_000;
+
+    private final VirtualNetwork network = new VirtualNetwork(0, 0);
+    private final LyingFloodfill issuer = new LyingFloodfill(network, network.newSubnet());
+    private final FloodfillTable truth = new FloodfillTable(Internet.PUBLIC);
+    private final Map<Endpoint, Peer> peers = new LinkedHashMap<>();
+    private final Map<Endpoint, RouterInfo> relayInfos = new HashMap<>();
+    private final List<Peer> cards =
+            Stream.generate(this::addFloodfill).limit(FLOODFILLS).toList().subList(0, 20);
+
+    FullTableTest() {
+        for (int i = 0; i < RELAYS; i++) {
+            Endpoint relay = Endpoint.ipv4((0x8000 + i) << 16 | 1, 7117);
+            if (!Internet.PUBLIC.mayDial(relay)) continue;
+            for (RouterInfo registrar : Registrars.of(truth, truth.subnet(relay)))
+                Objects.requireNonNull(peers.get(registrar.contact().endpoint()))
+                        .registered
+                        .add(relay);
+        }
+    }
+
+    /** It used to take 3.5 MB, which is nine times the table. */
+    @Test
+    void aSourceFetchesTheTableOnce() {
+        List<VirtualNetwork.Packet> packets = network.capture();
+        Machine laptop = start();
+        network.run(30_000);
+
+        assertThat(laptop.netDb().floodfills().all()).isEqualTo(truth.all());
+        assertThat(bytesOf(laptop, packets)).isLessThan(700_000);
+    }
+
+    @Test
+    void cardsThatWithholdTheRouterInfosOnlyCostItSeconds() {
+        cards.forEach(card -> card.withholds = true);
+        long startedAt = network.now();
+        Machine laptop = start();
+
+        assertThat(network.now() - startedAt).isLessThan(10_000);
+        assertThat(laptop.netDb().floodfills().all()).isEqualTo(truth.all());
+    }
+
+    @Test
+    void whatOnlyItsProxiesGiveItNeverEntersTheTable() {
+        RouterInfo mark = issuer.invent(network.newSubnet(), true);
+        cards.forEach(card -> card.addsToWholeBuckets = List.of(mark));
+        Machine laptop = start();
+
+        assertThat(laptop.netDb().floodfills().all()).isEqualTo(truth.all());
+    }
+
+    /** A fifth of the floodfills each name one of their own by its id, and hand it over when asked. */
+    @Test
+    void norDoesWhatOnlyOneFloodfillNames() {
+        Machine laptop = start();
+        for (Peer liar : List.copyOf(peers.values()).subList(0, FLOODFILLS / 5))
+            liar.adds = List.of(issuer.invent(network.newSubnet(), true));
+        for (int second = 0; second < 1_200; second += 5) {
+            network.run(5_000);
+            assertThat(laptop.netDb().floodfills().size()).isEqualTo(FLOODFILLS);
+        }
+
+        assertThat(peers.values()).anyMatch(liar -> !liar.adds.isEmpty() && liar.wasAskedForEntries);
+    }
+
+    /** 15% of the floodfills are replaced in an hour. That used to cost over 100 MB a day. */
+    @Test
+    void anIdleClientFollowsChurnCheaply() {
+        Machine laptop = start();
+        network.run(60_000);
+        List<VirtualNetwork.Packet> packets = network.capture();
+        for (int second = 0; second < 1_200; second += 10) {
+            replaceOne();
+            network.run(10_000);
+        }
+        long bytesADay = 72 * bytesOf(laptop, packets);
+        network.run(300_000);
+
+        assertThat(bytesADay).isLessThan(15_000_000);
+        assertThat(laptop.netDb().floodfills().all()).isEqualTo(truth.all());
+    }
+
+    /** A new floodfill denies records after 45 s, and expects their owners to know of it by then. */
+    @Test
+    void andStillLearnsOfALargeChangeWithin45Seconds() {
+        Machine laptop = start();
+        for (int change = 0; change < 4; change++) {
+            network.run(100_000);
+            for (int i = 0; i < FLOODFILLS / 4; i++) addFloodfill();
+            network.run(45_000);
+
+            assertThat(laptop.netDb().floodfills().size()).isEqualTo(truth.size());
+        }
+    }
+
+    private Machine start() {
+        Machine laptop =
+                network.join(cards.stream().map(card -> card.routerInfo).toList());
+        laptop.becomePersonalRouter();
+        network.runUntil(() -> laptop.netDb().awaited() == null);
+        return laptop;
+    }
+
+    private Peer addFloodfill() {
+        var peer = new Peer();
+        peers.put(peer.endpoint, peer);
+        truth.put(peer.routerInfo);
+        network.settle(peer.endpoint, new Dozing(peer));
+        return peer;
+    }
+
+    private void replaceOne() {
+        RouterInfo leaving = truth.all().get(network.random.nextInt(truth.size()));
+        truth.remove(leaving);
+        if (cards.stream().noneMatch(card -> card.routerInfo.equals(leaving)))
+            network.evict(leaving.contact().endpoint());
+        addFloodfill();
+    }
+
+    private static long bytesOf(Machine router, List<VirtualNetwork.Packet> packets) {
+        long bytes = packets.stream()
+                .filter(packet ->
+                        packet.from().equals(router.endpoint) || packet.to().equals(router.endpoint))
+                .mapToLong(packet -> packet.bytes().length + 28)
+                .sum();
+        System.out.printf("a client with the full table: %,d bytes%n", bytes);
+        return bytes;
+    }
+
+    /** Gives a peer turns only after a packet. Thousands of idle ones would be most of the tests' time. */
+    private final class Dozing implements VirtualNetwork.Resident {
+        private final Peer peer;
+        private long awakeUntil;
+
+        Dozing(Peer peer) {
+            this.peer = peer;
+        }
+
+        @Override
+        public void hear(VirtualNetwork.Packet packet) {
+            if (network.now() >= awakeUntil) peer.turn();
+            awakeUntil = network.now() + AWAKE_MILLIS;
+            peer.hear(packet);
+        }
+
+        @Override
+        public void turn() {
+            if (network.now() < awakeUntil) peer.turn();
+        }
+    }
+
+    private final class Peer extends LyingFloodfill {
+        final List<Endpoint> registered = new ArrayList<>();
+        List<RouterInfo> adds = List.of();
+        List<RouterInfo> addsToWholeBuckets = List.of();
+        boolean withholds;
+        boolean wasAskedForEntries;
+
+        Peer() {
+            super(FullTableTest.this.network, FullTableTest.this.network.newSubnet());
+        }
+
+        @Override
+        protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+            byte[] bytes = body.rest();
+            boolean wantsEntries = type == NetDbFrame.SYNC
+                    && Question.read(new WireReader(bytes, Long.BYTES, bytes.length - Long.BYTES))
+                                    .ids()
+                            == null;
+            if (!withholds || !wantsEntries) super.onFrame(link, type, new WireReader(bytes));
+        }
+
+        @Override
+        protected Answer answer(Endpoint asker, Question question) {
+            ShortIds ids = question.ids();
+            wasAskedForEntries |= ids != null && !ids.wanted().isEmpty();
+            var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
+            for (int i = 0, count = 0; i < question.digests().length && count < MembershipSync.MAX_FLOODFILLS; i++) {
+                int bucket = question.bucket(i);
+                var named = new ArrayList<>(ids == null ? addsToWholeBuckets : adds);
+                named.removeIf(added -> truth.bucket(added) != bucket);
+                if (named.isEmpty() && question.matches(truth, i)) continue;
+                named.addAll(truth.inBucket(bucket));
+                buckets.put(bucket, named);
+                count += named.size();
+            }
+            List<RouterInfo> listed = registered.stream()
+                    .filter(_ -> question.wantsRelays())
+                    .map(relay -> relayInfos.computeIfAbsent(relay, at -> issuer.invent(at, false)))
+                    .limit(MembershipSync.MAX_RELAYS)
+                    .toList();
+            var whole = new Answer(true, buckets, listed);
+            return ids == null ? whole : ids.shorten(whole, network.crypto);
+        }
+    }
+}
