@@ -9,3 +9,6 @@
 | `RelayRolesTest.inALargeNetworkRolesDoNotDependOnWhichRelaysAreKnown` | Expects 667 ± 60 far ends of 2,000, in place of 500 ± 60 | Far ends are a third |
 | `SafeRouteTest.aDeskDoesNotGoBackToAGuardThatMayHaveBecomeOne`, `aDeskStopsProbingAGuardThatMayHaveBecomeAFarEnd` | The guard in question has rank 6, in place of 7 and 8. In the second it is still dead, among eight live relays | Those two lie at 0.725, which is now above the usual bound. The desk no longer dials them at all, so the tests' first step did not happen |
 | `SourceAddressTest.norDoesOneThatIsItsContactCard`, `ProxiedRpcTest` | The cards start at the third floodfill | The first three lie at 0.725, 0.725 and 0.927, and are now all far ends, so the source rightly calls nobody. The new three are again two low ones and a far end |
+| `AccompliceTest` | Counts the same votes in `TableVotes`, and compares their lead with `TableJudge.LEAD_TO_COUNT` | `UnconfirmedFloodfills` is gone. `InventedRelaysTest.thoseThatTwoAgreeOnDoNotMoveTheSizeOfTheNetwork` tests the rule in a whole router, unchanged |
+| `MembershipVectorsTest` | New vectors for ids, and the old question and answer are one and two bytes longer | The wire format changed |
+| `ReachabilityCheckTest`, `OverlappingListsTest`, `MemoryPlanTest`, `LayeringTest` | A lambda in place of a number, a constant's and a class's new names, and the new packages | Only names and signatures changed. Several tests moved into subpackages with their classes |

@@ -172,7 +172,7 @@ public final class MembershipGossip {
     }
 
     private boolean lacksFloodfills() {
-        return FloodfillPromotion.shortage(table, relays.countedSubnets()) > 0;
+        return FloodfillPromotion.isShort(table, relays);
     }
 
     private List<Contact> choosePeers(int count) {
@@ -248,12 +248,13 @@ public final class MembershipGossip {
         }
         silentRounds = 0;
         failureDetector.onAlive(peer.id());
-        boolean compares = !report.answer().relays().isEmpty() && relays.isThin();
+        boolean compares =
+                !report.answer().relays().isEmpty() && judge.isCaughtUp() && !table.isLarge() && relays.isThin();
         long listed = compares ? relays.listedSubnets() : 0;
         if (judge.settleHearsay(report)) relays.onTableChanged();
         relays.onList(peer, report.answer().relays());
         // New relays count only once the other lists name them too, so those must be fetched again.
-        if (judge.isCaughtUp() && compares && relays.listedSubnets() > listed + listed / 10) refreshListsForGrowth();
+        if (compares && relays.listedSubnets() > listed + listed / 10) refreshListsForGrowth();
     }
 
     private void onSlice(Report slice) {

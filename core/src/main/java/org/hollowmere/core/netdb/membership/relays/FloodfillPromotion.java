@@ -105,10 +105,19 @@ public final class FloodfillPromotion {
         }
     }
 
+    /** Counts the relays only if it must, since that merges their lists. */
+    public static boolean isShort(FloodfillTable table, RelaySample relays) {
+        return !isAmple(table) && shortage(table, relays.countedSubnets()) > 0;
+    }
+
     /** How many more subnets should have a floodfill. */
     public static int shortage(FloodfillTable table, int relaySubnets) {
-        if (table.subnetCount() >= Math.max(WANTED, table.size() / MAX_LOAD_OVER_MEAN)) return 0;
+        if (isAmple(table)) return 0;
         return wanted(table, relaySubnets) - strength(table, _ -> true);
+    }
+
+    private static boolean isAmple(FloodfillTable table) {
+        return table.subnetCount() >= Math.max(WANTED, table.size() / MAX_LOAD_OVER_MEAN);
     }
 
     private static int wanted(FloodfillTable table, int relaySubnets) {
@@ -134,8 +143,7 @@ public final class FloodfillPromotion {
     }
 
     private boolean isCandidate(RouterInfo own) {
-        return shortage(table, relays.countedSubnets()) > 0
-                && table.members(table.position(own)).isEmpty();
+        return isShort(table, relays) && table.members(table.position(own)).isEmpty();
     }
 
     private boolean isDrawnByLot(RouterInfo own) {

@@ -113,14 +113,16 @@ public final class RelaySample implements RelayList {
         if (listsRelays || floodfills.isSmall())
             narrowUsableAt = Math.min(narrowUsableAt, timers.now() + RestartTimers.RELAY_LIST_TIMEOUT);
         if (!listsRelays) return;
-        int most =
-                isThin() ? MAX_LISTS : USUAL_LISTS; // Before the lists change, or it depends on when they were merged.
+        // Before the lists change, or it depends on when they were merged.
+        int most = lists.size() >= USUAL_LISTS && isThin() ? MAX_LISTS : USUAL_LISTS;
         lists.remove(subnet);
         if (lists.size() >= most) lists.pollFirstEntry();
         List<RouterInfo> dialable =
                 relays.stream().filter(relay -> usable.test(relay.contact())).toList();
         lists.put(subnet, new Listed(peer, dialable));
         changed = true;
+        if (floodfills.isSmall())
+            corroborated().forEach(relay -> drawnBefore.put(relay.contact().withoutZeroRttKey(), true));
     }
 
     public void forget(Contact floodfill) {
@@ -250,9 +252,7 @@ public final class RelaySample implements RelayList {
             members.forEach((position, relay) -> put(known, position, relay.asRelay()));
             corroborated.membersOf(subnet).forEach((position, relay) -> put(drawn, position, relay));
         });
-        if (floodfills.isSmall())
-            entries(drawn, _ -> true)
-                    .forEach(relay -> drawnBefore.put(relay.contact().withoutZeroRttKey(), true));
+
         Set<RouterId> listedAsFloodfills = listedAsFloodfills();
         // Wait for the lists, or guards would be drawn from floodfills alone.
         boolean few = lists.size() >= MIN_LISTS && countedAmong(drawn).count() < THIN_BELOW;

@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb.membership.self;
 
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.DialBack;
@@ -95,10 +96,10 @@ public final class ReachabilityCheck {
     }
 
     /** Ends the test if it can. Called after each dial-back and each round of gossip, once there is a table. */
-    public void judge(int knownSubnets) {
+    public void judge(IntSupplier knownSubnets) {
         if (!testing) return;
         int failures = lastVerdict == Reachability.REACHABLE ? FAILURES_TO_OVERTURN : FAILURES_TO_CONCLUDE;
-        if (admitsNewPorts && 2 * contactedSubnets().size() >= knownSubnets) {
+        if (admitsNewPorts && 2 * contactedSubnets().size() >= knownSubnets.getAsInt()) {
             conclude(Reachability.REACHABLE);
         } else if (answered > failures && timers.now() - firstAnsweredAt >= VERDICT_AFTER_MILLIS) {
             conclude(Reachability.BEHIND_NAT);

@@ -40,7 +40,7 @@ public final class TimeSources {
     }
 
     int subnetCount() {
-        return Math.max(table.subnetCount(), relays.countedSubnets());
+        return table.isLarge() ? table.subnetCount() : Math.max(table.subnetCount(), relays.countedSubnets());
     }
 
     /** Up to {@code count} listed routers, filled up with introducers. */

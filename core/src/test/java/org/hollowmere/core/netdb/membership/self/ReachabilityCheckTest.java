@@ -30,7 +30,7 @@ class ReachabilityCheckTest {
     void aNeighboursCountsOnlyWhereStrangersAreFew(int knownSubnets, Reachability expected) {
         ReachabilityCheck check = afterSendingToEleven(Reachability.UNKNOWN);
         check.onDialBack(peer(1, NEW_PORT), TOKEN);
-        check.judge(knownSubnets);
+        check.judge(() -> knownSubnets);
         assertThat(check.verdict()).isEqualTo(expected);
     }
 
@@ -39,7 +39,7 @@ class ReachabilityCheckTest {
         ReachabilityCheck check = afterSendingToEleven(Reachability.UNKNOWN);
         check.onDialBack(peer(1, PORT), TOKEN);
         check.onDialBack(peer(STRANGER, PORT), TOKEN + 1);
-        check.judge(12);
+        check.judge(() -> 12);
         assertThat(check.verdict()).isEqualTo(Reachability.UNKNOWN);
     }
 
@@ -48,11 +48,11 @@ class ReachabilityCheckTest {
     void silenceMeansNatOnlyIfTheRequestsWereAnswered(Reachability lastRun, int answers, Reachability expected) {
         ReachabilityCheck check = afterSendingToEleven(lastRun);
         for (int i = 0; i < answers; i++) check.onRequestAnswered();
-        check.judge(12);
+        check.judge(() -> 12);
         assertThat(check.lastVerdict()).isEqualTo(lastRun);
 
         timers.advance(45_000);
-        check.judge(12);
+        check.judge(() -> 12);
         assertThat(check.verdict()).isEqualTo(expected);
     }
 
