@@ -10,10 +10,10 @@ public record Report(Contact peer, MembershipSync.Question question, MembershipS
     /** What the peer holds in a bucket, or null if the answer does not tell. It omits the buckets that equal ours. */
     public @Nullable List<RouterInfo> bucket(int bucket, FloodfillTable ours) {
         if (!question.covers(bucket) || answer.ids().containsKey(bucket)) return null;
-List<RouterInfo> given = answer.buckets().get(bucket);
-if (given != null) return given;
-int index = question.indexOf(bucket);
-if (index >= answer.bucketsCovered(question)) return null;
+        List<RouterInfo> given = answer.buckets().get(bucket);
+        if (given != null) return given;
+        int index = question.indexOf(bucket);
+        if (index >= answer.bucketsCovered(question)) return null;
         if (question.digests()[index] == 0) return List.of();
         return question.matches(ours, index) ? ours.inBucket(bucket) : null;
     }

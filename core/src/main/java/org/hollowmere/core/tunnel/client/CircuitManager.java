@@ -28,6 +28,7 @@ import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.tunnel.path.Reputation;
 import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,15 @@ public final class CircuitManager {
 
     private static final int MAX_FORMER_FAR_ENDS = 1_024;
 
+    /** The longest pause between two rounds of gossip. */
+    private static final long STAYS_UNSAFE_MILLIS = 30_000;
+    /** One is enough to prevent all calls. */
+    private static final int MAX_UNSAFE_WITNESSES = 8;
+
     private final Environment env;
     private final Internet internet;
     private final Links links;
+    private final ExpiringMap<Endpoint, Boolean> unsafeWitnesses;
     private long suspectedAt = Long.MIN_VALUE;
     private final BuildBudget budget;
     private final BuildPriority priority;
@@ -69,6 +76,7 @@ public final class CircuitManager {
         this.env = env;
         this.internet = internet;
         this.links = links;
+        unsafeWitnesses = new ExpiringMap<>(env.timers(), STAYS_UNSAFE_MILLIS, MAX_UNSAFE_WITNESSES);
         formerFarEnds = new ExpiringMap<>(env.timers(), REMEMBER_FAR_END_MILLIS, MAX_FORMER_FAR_ENDS);
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
@@ -183,8 +191,14 @@ public final class CircuitManager {
         long operator = roles().operatorOf(router);
         return selector.couldBridgeSee(router)
                 || errand.witnesses().get().stream()
-                        .anyMatch(witness -> roles().operatorOf(witness) == operator
-                                || roles().mayBeFarEndEvenIfNoneIsDead(witness));
+                        .anyMatch(
+                                witness -> roles().operatorOf(witness) == operator || mayBeOrLatelyWasFarEnd(witness));
+    }
+
+    /** A dead relay's ban lapses before gossip has removed it, and in between the roles shift back. */
+    private boolean mayBeOrLatelyWasFarEnd(Endpoint witness) {
+        if (roles().mayBeFarEndEvenIfNoneIsDead(witness)) unsafeWitnesses.put(witness, true);
+        return unsafeWitnesses.has(witness);
     }
 
     /** Whether some link has become suspected, and nobody has answered since. */
