@@ -12,3 +12,4 @@
 | `AccompliceTest` | Counts the same votes in `TableVotes`, and compares their lead with `TableJudge.LEAD_TO_COUNT` | `UnconfirmedFloodfills` is gone. `InventedRelaysTest.thoseThatTwoAgreeOnDoNotMoveTheSizeOfTheNetwork` tests the rule in a whole router, unchanged |
 | `MembershipVectorsTest` | New vectors for ids, and the old question and answer are one and two bytes longer | The wire format changed |
 | `ReachabilityCheckTest`, `OverlappingListsTest`, `MemoryPlanTest`, `LayeringTest` | A lambda in place of a number, a constant's and a class's new names, and the new packages | Only names and signatures changed. Several tests moved into subpackages with their classes |
+| `SimulationTest.everyScenarioKeepsThePromises` | No longer runs the new `devices`, which moved to `scenarios/cost/` | That scenario sends no messages, on purpose, and the test needs some. `eachKindOfRouterRunsWithNoConfiguredFloodfillAndHasItsCostReported` runs it with traffic, and checks every promise |

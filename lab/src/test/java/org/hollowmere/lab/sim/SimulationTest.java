@@ -199,7 +199,7 @@ class SimulationTest {
     @Test
     void eachKindOfRouterRunsWithNoConfiguredFloodfillAndHasItsCostReported(@TempDir Path out) throws Exception {
         Plan plan = Scenarios.plan(
-                "devices",
+                "cost/devices",
                 "routers=50",
                 "floodfill_share=0",
                 "warmup_s=60",
