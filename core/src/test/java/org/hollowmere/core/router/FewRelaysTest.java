@@ -7,6 +7,8 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.Awaited;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,8 +35,13 @@ class FewRelaysTest {
         long restartedAt = network.now();
         App receiver = home.open(keys);
         network.runUntil(receiver.destination()::isReady);
-        sender.tell(receiver, new byte[100]);
+        sender.connect(receiver).send(new Message(new byte[100]));
+        network.runUntil(() -> !sender.deliveredAt.isEmpty() || !sender.failures.isEmpty());
+        // A replica that is now the receiver's guard keeps the old lease set, and a message to that run is not sent
+        // again.
+        if (sender.deliveredAt.isEmpty()) sender.tell(receiver, new byte[100]);
 
+        assertThat(sender.failureReasons).isIn(List.of(), List.of(Reason.PEER_RESTARTED));
         assertThat(network.now() - restartedAt).isLessThan(45_000);
     }
 

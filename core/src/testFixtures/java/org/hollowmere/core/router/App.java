@@ -39,6 +39,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final List<Long> announced = new ArrayList<>();
     final List<Long> deliveredAt = new ArrayList<>();
     final List<Outcome> failures = new ArrayList<>();
+    final List<Reason> failureReasons = new ArrayList<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
     final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
     int answersFromCache;
@@ -150,6 +151,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     @Override
     public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
         failures.add(outcome);
+        failureReasons.add(reason);
     }
 
     @Override
