@@ -17,6 +17,7 @@ import org.hollowmere.core.netdb.membership.MembershipSync.Answer;
 import org.hollowmere.core.netdb.membership.MembershipSync.Question;
 import org.hollowmere.core.netdb.membership.Registrars;
 import org.hollowmere.core.netdb.membership.ShortIds;
+import org.hollowmere.core.netdb.membership.relays.RelaySample;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;
@@ -126,6 +127,16 @@ class FullTableTest {
 
             assertThat(laptop.netDb().floodfills().size()).isEqualTo(truth.size());
         }
+    }
+
+    /** It would show its address to ten holders of backups, which only a small network needs. */
+    @Test
+    void shortListsOfRelaysDoNotMakeTheNetworkSeemSmall() {
+        peers.values().forEach(peer -> peer.registered.removeIf(relay -> (relay.low() >> 16) % 50 != 0));
+        Machine laptop = start();
+
+        assertThat(((RelaySample) laptop.netDb().relays()).isThin()).isTrue();
+        assertThat(laptop.netDb().knowsNearlyAllRelays()).isFalse();
     }
 
     private Machine start() {
