@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -115,6 +116,18 @@ public final class MembershipSync {
             writeRouterInfos(relays, out).u16(ids.size());
             ids.forEach((bucket, named) -> ShortIds.writeIds(named, out.u8(bucket)));
             return out.toBytes();
+        }
+
+        /** What is sent of a whole answer, if the question has asked for ids. */
+        public Answer shortened(ShortIds form, Crypto crypto) {
+            var entries = new LinkedHashMap<Integer, List<RouterInfo>>();
+            var named = new LinkedHashMap<Integer, List<Long>>();
+            buckets.forEach((bucket, held) -> {
+                if (form.wanted().isEmpty()) named.put(bucket, form.name(held, crypto));
+                else entries.put(bucket, form.wantedIn(held, crypto));
+            });
+            entries.values().removeIf(List::isEmpty);
+            return new Answer(caughtUp, entries, relays, named);
         }
 
         public int floodfillCount() {

@@ -1,7 +1,6 @@
 package org.hollowmere.core.netdb.membership;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -43,24 +42,11 @@ public record ShortIds(byte[] salt, List<Long> expected, List<Long> wanted) {
         return Bytes.i64(crypto.hash(BUCKET_LABEL, salt, out.toBytes()), 0);
     }
 
-    /** The form of a whole answer that is sent. */
-    public MembershipSync.Answer shorten(MembershipSync.Answer whole, Crypto crypto) {
-        var entries = new LinkedHashMap<Integer, List<RouterInfo>>();
-        var ids = new LinkedHashMap<Integer, List<Long>>();
-        whole.buckets().forEach((bucket, held) -> {
-            if (wanted.isEmpty()) {
-                ids.put(bucket, name(held, crypto));
-                return;
-            }
-            List<RouterInfo> found = held.stream()
-                    .filter(each -> wanted.contains(of(each, crypto)))
-                    .toList();
-            if (!found.isEmpty()) entries.put(bucket, found);
-        });
-        return new MembershipSync.Answer(whole.caughtUp(), entries, whole.relays(), ids);
+    List<RouterInfo> wantedIn(List<RouterInfo> bucket, Crypto crypto) {
+        return bucket.stream().filter(each -> wanted.contains(of(each, crypto))).toList();
     }
 
-    private List<Long> name(List<RouterInfo> bucket, Crypto crypto) {
+    List<Long> name(List<RouterInfo> bucket, Crypto crypto) {
         if (!expected.isEmpty()) {
             long id = of(bucket, crypto);
             if (expected.contains(id)) return List.of(id);

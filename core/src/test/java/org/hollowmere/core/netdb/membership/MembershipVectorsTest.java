@@ -87,7 +87,7 @@ class MembershipVectorsTest {
                     MembershipSync.Question.read(
                             new WireReader(vectors.hex("question " + form.getKey(), asked.toBytes()))),
                     asked);
-            var sent = form.getValue().shorten(answer, crypto);
+            var sent = answer.shortened(form.getValue(), crypto);
             var in = new WireReader(vectors.hex("answer " + form.getKey(), sent.toBytes()));
             assertThat(MembershipSync.Answer.read(in, bytes -> RouterInfo.read(bytes, crypto)))
                     .isEqualTo(sent);

@@ -236,7 +236,7 @@ class FullTableTest {
                     .limit(MembershipSync.MAX_RELAYS)
                     .toList();
             var whole = new Answer(true, buckets, listed);
-            return ids == null ? whole : ids.shorten(whole, network.crypto);
+            return ids == null ? whole : whole.shortened(ids, network.crypto);
         }
     }
 }
