@@ -7,9 +7,8 @@ Written by `scripts/journal-index`.
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [In a surge, a mailbox with hosts is read too slowly, and says that its hosts are away](hosted-mailbox-in-a-surge.md)
+- [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
-- [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [Failures that were seen once, and not explained](seen-once.md)
@@ -311,6 +310,7 @@ Written by `scripts/journal-index`.
 - [Newsroom files of an older version were called damaged](older-files-called-damaged.md)
 - [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
+- [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
 - [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
@@ -418,6 +418,7 @@ Written by `scripts/journal-index`.
 - [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
 - [A new network took 40 s to form](slow-forming.md)
 - [A router whose round trips took just over 2 s was never reached after a restart](slow-line-has-no-time.md)
+- [A stall that follows another could still draw a guard](slow-link-hides-a-stall.md)
 - [The router hung up on a slow reader](slow-reader-hung-up-on.md)
 - [One slow relay kept a small network from the time](slow-relay-stops-the-clock.md)
 - [A source or desk that is short of CPU gives up, with a false reason](slow-router-called-failed.md)

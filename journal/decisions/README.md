@@ -5,6 +5,8 @@ Written by `scripts/journal-index`.
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
+- [A busy relay: fewer passes of the cipher, and runs for the kernel](busy-relay.md)
+- [Capacity counts for more only where a liar gains no end](capacity-weights.md)
 - [Cell sizes](cell-sizes.md)
 - [Lines that change](changing-lines.md)
 - [`./check` runs named steps](check-in-steps.md)
@@ -19,6 +21,7 @@ Written by `scripts/journal-index`.
 - [Work for openings](garlic-proof-of-work.md)
 - [One session for each stream, behind a masked header](garlic-sessions.md)
 - [A conversation beside a flood of openings](gateway-turns.md)
+- [Hosted mail on a thin line](hosted-mail-on-a-thin-line.md)
 - [Hostile neighbours, and a relay that took a jam for idleness](hostile-neighbours.md)
 - [Invalid keys, and retry loops that keep a dead choice](invalid-keys.md)
 - [Can the checker fail?](lab-checker.md)

@@ -18,6 +18,7 @@ Written by `scripts/journal-index`.
 - [Tests changed with the redesign of membership](changed-tests-membership.md)
 - [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
 - [Changed tests of hosts and administrators, after the move onto the store](changed-tests-newsroom-hosts.md)
+- [The tests that changed with the work on relays](changed-tests-relay.md)
 - [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)
 - [Changed tests, checked by someone else](changed-tests-reviewed.md)
 - [The tests that changed after `6d35a584`](changed-tests-second-reading.md)
