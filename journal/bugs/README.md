@@ -141,6 +141,7 @@ Written by `scripts/journal-index`.
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
 - [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
 - [A mailbox that started empty in place of a lost file did not tell its reader](empty-mailbox-tells-nobody.md)
+- [An upload through SOCKS or SAM was reset as it ended](end-of-upload-refused.md)
 - [An ended stream answered ahead of all others](ended-stream-flood.md)
 - [A file's ending decided whether it was cleaned, and was sent as part of its name](ending-decides-cleaning.md)
 - [An endpoint dropped reserved datagrams for a recipient that worked](endpoint-drops-reserved-datagrams.md)

@@ -118,9 +118,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
                 room = stream.roomFor(waiting);
                 if (room == 0) break;
                 stream.write(socket.take(room));
-            } else if (socket.hasInputEnded()) {
-                stream.finish();
-            } else {
+            } else if (!socket.hasInputEnded() || !stream.finish()) {
                 break;
             }
         }

@@ -200,6 +200,21 @@ class SpliceTest {
         assertThat(client.readLine()).isEqualTo(answer);
     }
 
+    /** Transfers and short messages are admitted apart. The end of an upload was refused, which reset it. */
+    @Test
+    void norForRoomForTheEndOfTheInput() throws IOException {
+        TcpApp client = bench.connect(port).write("question\n");
+        TcpApp service = server.accept();
+        assertThat(service.readLine()).isEqualTo("question");
+        long until = reactor.now() + 2 * ONE_WAY_MILLIS;
+        bench.network.admitsLength = bytes -> bytes > 4_000 || reactor.now() >= until;
+        String answer = "a".repeat(8_000);
+        service.write(answer + "\n").close();
+
+        assertThat(client.ending()).isEqualTo(CLOSED);
+        assertThat(client.readLine()).isEqualTo(answer);
+    }
+
     @Test
     void aPeerThatSendsBeyondItsCreditIsDisconnected() throws Refused {
         Stream hostile = visitor.destination().connect(site);
