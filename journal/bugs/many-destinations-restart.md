@@ -2,9 +2,9 @@
 
     Findings: A7
     Status: open
-    Test: StarvedRestartTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest, StartUpIT
+    Test: StarvedRestartTest, TunnelAdmissionTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest, StartUpIT
 
-A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 58.2 s in the last runs (seed 12103), where it had taken 76 s.
+A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took 47.3 s in the last run (seed 7105), where it had taken 76 s. [The last section](#the-collapse-of-builds-is-cured) says what is left.
 
 **How it showed.** Row R42 of [the check of the promises](../reviews/promise-checks.md), in the plans `one-core` and `two-cores`. Each restarted router reopens 13 destinations, and on one core gets about 44 ms of CPU a second.
 
@@ -122,3 +122,24 @@ Another reader checked that last change. It is stricter: the bound is the same 2
 | --- | --- |
 | without it, at 1e7b7c09 | 22, 23, 24, 25, 25, 25, 25, 25 |
 | with it | 24, 25, 25, 25, 26, 26, 27, 28 |
+
+## The collapse of builds is cured
+
+With an 80th of a core, over half of all builds were refused, and the last address had its tunnels after 54 s. Routers were short of CPU because they were building, and so refused each other. A refusal saves the relay 74 µs, and wastes 420 of the owner's.
+A router now accepts three small tunnels for each build of its own, however short of CPU it is (`TunnelAdmission.onOwnBuild`). One with no destination refuses as before. Routers' converted keys are also cached (`RouterKeyCache`).
+Together they brought that 54 s down to 10 or 12; neither was measured alone. The rest was full lines, which [the cure for overloaded relays](restart-among-overloaded-relays.md) mostly mends.
+
+| the slowest of 40 addresses, in s, where 25 would pass | an 80th | a 25th |
+| --- | --- | --- |
+| before | 72 | 27 |
+| with those two changes | 51, 34 | |
+| and the first version of the one controller | 49, 44 | 37, 41 |
+| and its cure for overloaded relays | **19, 21** | **25.3, 22, 19, 22, 24, 23** |
+| not kept: an urgent lookup also asks two at once, and again after each miss | | 18 to 22 in 15 draws; 25.1, 26.6 |
+| not kept: that, and urgent from the third request for a peer | | 18 to 22 in 7 draws; 27.7 |
+
+So about one draw in eight still misses, by up to 3 s, and the test still fails, but no longer at its first draw. **It can pass by chance again.** The median address takes 13 s.
+The slow ones lose a whole lookup of 9 s in queues, and then send to a lease whose tunnel has been closed for its queue. Joining takes 2.8 s, of which 2.5 are probably `RELAY_LIST_TIMEOUT`.
+
+On real processes, `one-core` 7105 missed once in eight, with 48.7 s before and 47.3 s with the two changes alone. There, 19 s pass before the router's sockets are open.
+That is about 1 s of CPU, a third of it the compiler's, and none of these shortened it beyond the noise: JDK 25's AOT cache, not compiling what runs only at the start, and linking fewer native signatures.

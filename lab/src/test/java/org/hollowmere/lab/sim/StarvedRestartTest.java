@@ -13,8 +13,8 @@ class StarvedRestartTest {
     private static final long COLD_START_MILLIS = 20_000;
 
     /**
-     * Each warm-up is another draw. With a 25th of a core few draws miss, and any change to the router could let all
-     * thirty pass by chance. With an 80th every draw misses by far, so only a cure can make this pass.
+     * With an 80th of a core the CPU is the limit. Each warm-up is another draw with a 25th, where the lines are. About
+     * one of those in eight misses, so a change to the router could let all thirty pass by chance.
      */
     @Test
     @ExpectedToFail("A7: with so little of a core, the cold start leaves too little of the 45 s")
