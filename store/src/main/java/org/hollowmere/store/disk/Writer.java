@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -97,6 +98,7 @@ public final class Writer {
         var batch = new ArrayList<Job>(List.of(waiting.remove()));
         var results = new ArrayList<Holding>();
         try {
+            table.settleProvisional(Set.of()); // The last batch may have failed between its two commits.
             shelf.change(table, () -> {
                 results.add(apply(table, batch.getFirst()));
                 for (Job job; !table.isTransactionFull() && (job = waiting.poll()) != null; ) {

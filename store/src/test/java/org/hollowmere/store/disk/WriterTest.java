@@ -8,9 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -156,6 +158,33 @@ class WriterTest {
             assertThat(disk.reads.check(List.of(SampleRecords.id(1), SampleRecords.id(2), SampleRecords.id(3))))
                     .map(Holding::isAbsent)
                     .containsExactly(false, true, false);
+        }
+    }
+
+    /** The write is too long for one transaction, and an error follows the first. */
+    @Test
+    void aRecordThatAnErrorHasLeftProvisionalIsNoGroundForAReceipt() throws Exception {
+        var fails = new AtomicBoolean();
+        var policy = new SampleRecords() {
+            @Override
+            public int percentFull(Holdings holdings, long quota) throws IOException {
+                if (fails.getAndSet(false)) throw new IOException("the disk fails once");
+                return 0;
+            }
+        };
+        Entry repeated = SampleRecords.record(0);
+        var offers = new ArrayList<>(List.of(timed(repeated, () -> false)));
+        for (long n = 1; n < 2_000; n++)
+            offers.add(new Writer.Offer(SampleRecords.record(n), Policy.Admission.GRANTED));
+        offers.add(new Writer.Offer(repeated, Policy.Admission.GRANTED));
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, policy)) {
+            disk.shelf.open(true);
+            fails.set(true);
+            List<Holding> receipts = disk.writer.store(offers);
+
+            assertThat(receipts.getFirst().isAbsent()).isTrue();
+            assertThat(receipts.getLast().isAbsent()).isFalse();
+            assertThat(disk.has(repeated)).as("what has a receipt").isTrue();
         }
     }
 
