@@ -16,8 +16,7 @@ Nothing is lost, and the sender was told `unknown`. But promise 1 says that noth
 **Fix.** Each host does what one copy does. Its first commit lists the rows as provisional. It then reads its clock, and its second commit keeps the rows that were in time and erases the others. It holds the disk's lock throughout,
 and erases the listed rows before any other use if a crash or an error comes between the two. That costs a small commit at each host, and no round trip. It needs nothing of the router, so it does not matter when that is killed.
 
-**The second way remains, and is not late.** Every copy now descends from one that was on a host's disk before the deadline. That is the rule for one copy too, where a batch that was synced in time and lost its receipt is shown.
-The difference is that a reader can see the mailbox without the message first, while that host is cut off. `docs/promises.md` says so.
+**The second way remains**, as [a bug of its own](one-hosts-copy-appears-later.md). The fix's author held that it is not late, since every copy descends from one that was on a host's disk before the deadline, as with one copy. A second reader did not agree.
 
 **Options that lost.** Neither was built.
 
@@ -29,3 +28,5 @@ The difference is that a reader can see the mailbox without the message first, w
 **What is left.** A host that finds damage at that very start mends its database from the rows alone, without the list.
 
 **Tests.** `aRecordWhoseSyncEndsAfterItsDeadlineIsErasedAgain`, `aHostThatIsKilledBeforeItHasLookedAtTheClockKeepsNothingOfThatWrite` and `aHostWhoseDiskStallsPastTheDeadlineKeepsNothingOfTheBatch`.
+
+**A hole in the fix.** One holder of the lock can commit several batches, and the list was settled only when the lock was taken. After an error between a batch's two commits, the next batch gave a receipt for a provisional row, which was then erased. Each batch now settles the list first: `aRecordThatAnErrorHasLeftProvisionalIsNoGroundForAReceipt`.

@@ -69,6 +69,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
 @Tag("slow")
@@ -249,6 +250,29 @@ class HostedMailTest extends MailStories {
         reopen();
 
         assertThat(texts()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/one-hosts-copy-appears-later.md")
+    void aFailedMessageThatAReaderHasNotFoundDoesNotAppearLater() throws Exception {
+        leaveOnACutOffHost(keyed(1, "failed"));
+        assertThat(texts()).isEmpty();
+
+        healAndReopen();
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/one-hosts-copy-appears-later.md")
+    void norDoesItTakeThePlaceOfItsResend() throws Exception {
+        leaveOnACutOffHost(keyed(1, "failed"));
+        assertThat(storeAt(MINUTE, keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("sent again");
+
+        healAndReopen();
+
+        assertThat(texts()).containsExactly("sent again");
     }
 
     @Test
@@ -688,6 +712,23 @@ class HostedMailTest extends MailStories {
         store = new MailStore(open(keys, Token.issue(group.root, firstHosts, "another", QUOTA)));
         assertThat(storeAt(5_000, stored("d", 0, "new"))).containsExactly(SAFE);
         assertThat(texts()).containsExactly("unread", "new");
+    }
+
+    /** The mailbox's router is killed before it can take the message back. */
+    private void leaveOnACutOffHost(Arrival arrival) throws Exception {
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
+        };
+        assertThat(store(hurried(arrival))).containsExactly(LATE);
+        store.close();
+        cutOff(0);
+        reopen();
+    }
+
+    private void healAndReopen() throws Exception {
+        cutOff(-1);
+        awaitSameRecords();
+        reopen();
     }
 
     private void move(MailStore old) throws Exception {
