@@ -3,6 +3,7 @@ package org.hollowmere.core.router;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.garlic.PreKey;
@@ -75,8 +76,20 @@ class CrowdTest {
 
     @Test
     void aFloodThatHoldsTheShareLowBarsNoSenderWhoPays() throws Malformed, Refused {
+        assertThat(keysUnderWhichAllAreServedInAFlood(400))
+                .hasSize(10)
+                .allMatch(key -> key.share() < PreKey.FULL_SHARE);
+    }
+
+    @Test
+    void norDoesOneWhoseAnswersTheLineJustCarries() throws Malformed, Refused {
+        assertThat(keysUnderWhichAllAreServedInAFlood(1_000)).hasSize(10);
+    }
+
+    private static List<PreKey> keysUnderWhichAllAreServedInAFlood(int kbit) throws Malformed, Refused {
         var network = new VirtualNetwork(4, 16);
-        Machine thin = network.join(network.bootstrap(), 400);
+        var keys = new ArrayList<PreKey>();
+        Machine thin = network.join(network.bootstrap(), kbit);
         network.run(10_000);
         App journalist = thin.host();
         List<App> sources =
@@ -88,11 +101,12 @@ class CrowdTest {
         for (int step = 0; step < 3_000; step++, network.run(10)) {
             for (HandshakeFlooder flooder : flooders) flooder.knock(journalist);
             if (step >= 1_000 && step < 2_000 && step % 100 == 0) {
-                assertThat(journalist.leaseSet().preKey().share()).isLessThan(PreKey.FULL_SHARE);
+                keys.add(journalist.leaseSet().preKey());
                 sources.get(step / 100 % 10).connect(journalist).send(new Message(new byte[9]));
             }
         }
         assertThat(sources).allMatch(source -> source.deliveredAt.size() == 1);
+        return keys;
     }
 
     @Test
