@@ -37,7 +37,7 @@ public record Lease(Contact gateway, long id, long expiresAt, boolean wide) {
 
     /** Whether it is unexpired even if our clock is as slow as it may be. */
     public boolean isLive(NetworkTime time) {
-        return time.now() + NetworkTime.MAX_ERROR_MILLIS < expiresAt;
+        return time.latest() + NetworkTime.MAX_ERROR_MILLIS < expiresAt;
     }
 
     /**

@@ -2,7 +2,11 @@ package org.hollowmere.core.netdb.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 
 class NetworkClockTest {
@@ -99,6 +103,17 @@ class NetworkClockTest {
         assertThat(clock.now()).isEqualTo(trueTime + 2_000);
         assertThat(clock.earliest()).isEqualTo(trueTime + 1_500);
         assertThat(clock.latest()).isEqualTo(trueTime + 2_500);
+    }
+
+    @Test
+    void aLeaseIsJudgedByTheLatestTimeThatItMayBe() {
+        clock.allowForSlowLine(() -> 5_000);
+        timers.advance(4_000);
+        hear(9, 0);
+
+        var gateway = new Contact(new RouterId(new byte[RouterId.SIZE]), new Endpoint(0, 1, 1), null);
+        var lease = new Lease(gateway, 1, clock.latest() + NetworkClock.MAX_ERROR_MILLIS);
+        assertThat(lease.isLive(clock)).isFalse();
     }
 
     @Test
