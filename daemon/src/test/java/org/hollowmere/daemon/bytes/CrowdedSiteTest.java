@@ -63,6 +63,33 @@ class CrowdedSiteTest {
         assertThat(calls).filteredOn(call -> !call.isOverForWriting()).hasSize(3 * 16);
     }
 
+    @Test
+    void theCreditThatAVisitorIsGivenDoesNotShowWhetherOthersAreConnected() throws Refused {
+        assertThat(creditBeside(3)).isEqualTo(creditBeside(0));
+    }
+
+    /** The site greets each visitor, and reads nothing. */
+    private long creditBeside(int others) throws Refused {
+        Address site = bench.byteDestinations
+                .publish(bench.byteDestinations.newKeys(), new ByteDestination.Listener() {
+                    @Override
+                    public void onCall(ByteStream call) {
+                        call.accept();
+                        call.write(new byte[1]);
+                    }
+                })
+                .destination()
+                .address();
+        for (int i = 0; i < others; i++) visit(bench.byteDestinations.throwaway(), site, 1);
+        ByteStream probe = visit(bench.byteDestinations.throwaway(), site, 1);
+        long credit = 0;
+        for (int room; (room = probe.room()) > 0; credit += room) {
+            probe.write(new byte[room]);
+            bench.reactor.runFor(500);
+        }
+        return credit;
+    }
+
     private ByteStream visit(ByteDestination visitor, Address site, int times) throws Refused {
         var visits = new ArrayList<ByteStream>();
         while (visits.size() < times) visits.add(visitor.connect(site, Ports.NONE));
