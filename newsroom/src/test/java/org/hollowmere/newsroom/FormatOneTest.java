@@ -44,7 +44,7 @@ class FormatOneTest {
         int day = Integer.parseInt(Files.readString(root.resolve("day")));
         newsroom = FakeNewsroom.notStarted(
                 root, Administration.migrate(root.resolve("admin"), Optional.empty(), day), day);
-        for (int host = 1; host <= 2; host++) newsroom.start(host);
+        newsroom.startAndImport(2);
         newsroom.publish();
         newsroom.awaitCaughtUp();
     }

@@ -76,7 +76,7 @@ class MigrationTest {
         assertThatThrownBy(() -> Administration.open(root.resolve("admin"), day))
                 .hasMessageContaining("newsroom migrate");
         try (FakeNewsroom newsroom = migrate()) {
-            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.startAndImport(2);
             Polling.await(
                     "the advice", () -> newsroom.host(1).warnings().toString().contains("newsroom migrate"));
             assertThat(newsroom.publish().holders()).hasSize(2);
@@ -111,7 +111,7 @@ class MigrationTest {
         copy(2);
         try (FakeNewsroom newsroom = migrate()) {
             newsroom.admin.renew(35, 3);
-            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.startAndImport(2);
             newsroom.publish();
             newsroom.network.daysAhead = day + 20 - Days.of(System.currentTimeMillis());
             assertThat(newsroom.replies(source(newsroom))).containsExactly("Ada: reply");
@@ -123,7 +123,7 @@ class MigrationTest {
         copy(2);
         day += 40;
         try (FakeNewsroom newsroom = migrate()) {
-            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.startAndImport(2);
             assertThat(newsroom.publish().holders()).hasSize(2);
             JournalistStore ada = newsroom.unlock(root.resolve("Ada"));
             assertThat(newsroom.sync(ada)).noneMatch(FakeNewsroom::warnsOfLoss);
@@ -135,7 +135,7 @@ class MigrationTest {
     void anOnlyHostIsGivenASecond() throws Exception {
         copy(1);
         try (FakeNewsroom newsroom = migrate()) {
-            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.startAndImport(2);
             assertThat(newsroom.publish().holders()).hasSize(2);
             assertThatAdaHasEverything(newsroom, 1000);
         }
@@ -145,7 +145,7 @@ class MigrationTest {
     void norIfItsDiskIsEmptyAndItsKeyIsFromWhenItWasAlone() throws Exception {
         copy(1);
         try (FakeNewsroom newsroom = migrate()) {
-            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.startAndImport(2);
             newsroom.publish();
             newsroom.stop(2);
             newsroom.loseDisk(1);
@@ -169,7 +169,7 @@ class MigrationTest {
             Files.move(root.resolve("swap"), root.resolve("host-" + (host + 2)));
         }
         try (FakeNewsroom newsroom = migrate()) {
-            for (int host = 1; host <= 5; host++) newsroom.start(host);
+            newsroom.startAndImport(5);
             assertThat(newsroom.publish().holders()).hasSize(3);
             for (int host : List.of(4, 5)) {
                 Polling.await(
@@ -186,6 +186,7 @@ class MigrationTest {
         copy(2);
         try (FakeNewsroom newsroom = migrate()) {
             newsroom.start(2);
+            newsroom.awaitImports();
             assertThatThrownBy(newsroom::publish).hasMessageContaining("1 of the 2 hosts did not answer");
 
             newsroom.replace(1, Leaving.RETIRED);
@@ -215,7 +216,7 @@ class MigrationTest {
         outnumberWithVersion2(root.resolve("admin"), 9);
         try (FakeNewsroom newsroom = migrate()) {
             assertThat(newsroom.admin.roster().terms().journalists()).hasSize(3);
-            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.startAndImport(2);
             assertThatThrownBy(newsroom::publish).hasMessageContaining("is not the one that was migrated");
             assertThat(newsroom.recordsAt(1, NewsroomRecord.Kind.ROSTER_ENTRY)).isEmpty();
 
@@ -230,7 +231,7 @@ class MigrationTest {
         copy(2);
         outnumberWithVersion2(root.resolve("spare"), 9);
         try (FakeNewsroom newsroom = migrate()) {
-            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.startAndImport(2);
             newsroom.publish();
             Administration spare = Administration.migrate(root.resolve("spare"), Optional.empty(), day);
             assertThatThrownBy(() -> Publication.publish(

@@ -366,6 +366,21 @@ final class FakeNewsroom implements AutoCloseable {
         return desks.getLast();
     }
 
+    /** Starts hosts 1 to {@code count} on their old disks. An import can take longer than a publication waits. */
+    void startAndImport(int count) throws Exception {
+        for (int host = 1; host <= count; host++) start(host);
+        awaitImports();
+    }
+
+    void awaitImports() throws Exception {
+        Polling.await(
+                "the imports",
+                () -> running.keySet().stream()
+                        .map(this::disk)
+                        .allMatch(disk -> Files.notExists(disk.resolve("host.db"))
+                                && Files.notExists(disk.resolve("host.db.imported"))));
+    }
+
     Publication.Result publish() throws Problem {
         return publish(Publication.Options.NONE);
     }
