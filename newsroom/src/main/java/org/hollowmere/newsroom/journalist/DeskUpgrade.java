@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
@@ -20,6 +21,7 @@ import org.hollowmere.newsroom.upgrade.OldDesk;
 import org.hollowmere.newsroom.upgrade.OldDesk.KeptLetter;
 import org.hollowmere.newsroom.upgrade.OldDesk.ThreadLabels;
 import org.hollowmere.newsroom.upgrade.OldRoster;
+import org.hollowmere.store.wire.Encoding;
 
 /** Rewrites an {@link OldDesk}'s records in today's form, in one transaction. Ids do not change, so attachments stay where they are. */
 record DeskUpgrade(Vault vault, NewsroomId newsroom) {
@@ -30,6 +32,7 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
     }
 
     void runIfDue() throws IOException {
+        if (!vault.hasEarlierVersion() && !hasOldRecords()) return;
         vault.upgrade(() -> {
             rewriteLetters(rewriteLabels());
             rewriteOutbox();
@@ -38,6 +41,25 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
             Keyring.adopt(vault, prekeys);
             if (vault.hasAny(Kind.LOST_MAIL)) new StoredWarnings(vault).raise(StoredWarnings.Topic.MAY_HAVE_LOST);
         });
+    }
+
+    /** A file whose header was destroyed is mended with today's version. No old desk has a chain. */
+    private boolean hasOldRecords() throws IOException {
+        return !vault.hasAny(Kind.CHAIN)
+                && (hasOneLike(Kind.PREKEY, OldDesk.Prekey::read) || hasOneLike(Kind.LETTER, KeptLetter::read));
+    }
+
+    private boolean hasOneLike(Kind kind, Encoding.Reader<?> form) throws IOException {
+        return vault.all(kind, record -> fits(record.rest(), form)).contains(true);
+    }
+
+    private static boolean fits(byte[] record, Encoding.Reader<?> form) {
+        try {
+            var _ = Encoding.whole(record, form);
+            return true;
+        } catch (Malformed _) {
+            return false;
+        }
     }
 
     private Map<ThreadId, ThreadLabels> rewriteLabels() throws IOException {

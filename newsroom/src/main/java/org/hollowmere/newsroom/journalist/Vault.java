@@ -169,9 +169,12 @@ final class Vault implements Closeable {
         Database.open(file, versionOf(file), SCHEMA).close();
     }
 
-    /** If the records are of an earlier version, has them rewritten: all of them, or none. */
+    synchronized boolean hasEarlierVersion() throws IOException {
+        return database.number("PRAGMA user_version") != VERSION;
+    }
+
+    /** Has the records of an earlier version rewritten: all of them, or none. */
     synchronized void upgrade(Database.Changes rewrite) throws IOException {
-        if (database.number("PRAGMA user_version") == VERSION) return;
         transaction(() -> {
             rewrite.make();
             database.update("PRAGMA user_version = " + VERSION);
