@@ -6,7 +6,8 @@
 
 | what | shown by | state |
 | --- | --- | --- |
-| A published lease set showed within seconds that a transfer had begun. So anybody with an invitation could date a tip with files, by lookups alone | reading | WIDE_STATE |
+| A published lease set shows that a transfer has begun. So anybody with an invitation can date a tip with files, by lookups alone | `WatchedAddressTest` | [Open](../bugs/leases-date-a-transfer.md) |
+| A desk of format 1 with a damaged header was mended as today's version, and then no release could open it | `DamagedOldDeskTest` | Fixed: its records decide too |
 | A byte stream's opening credit fell with each other connection, so any caller could see when a site had visitors: 1,114,112 bytes alone, and 531,456 beside three | `theCreditThatAVisitorIsGivenDoesNotShowWhetherOthersAreConnected` | Fixed: only the caller gives it. Uploads begin with the small window again, which was not timed. A SAM session's peers can still count its other calls |
 | A failed message that one mail host has kept appears later, and displaces its resend under another label | two cases of `HostedMailTest` | [Open](../bugs/one-hosts-copy-appears-later.md) |
 | After an error between a host's two commits, the next batch gave a receipt for a row that was then erased | `aRecordThatAnErrorHasLeftProvisionalIsNoGroundForAReceipt` | Fixed |
@@ -19,7 +20,6 @@
 - An ACK's loan shows a fast sender how much others have on loan from the same destination.
 - A revoked token can still write notes and keys, up to four times its quota and 64 MiB. Revoking stops mail, and not the use of the disks.
 - A hostile host that answers alone can say that it has restarted. The source then reads the milder warning, which says that the tip will be held back.
-- A desk of format 1 whose version cannot be read is taken for today's. If its mending then succeeds, its records are never converted.
 - Relays that report queues put off a destination's own sample of relays, so it draws from its router's for longer.
 - [The old disk's bug](../bugs/old-disk-revives-an-expired-tip.md) is fixed for three hosts. With two, it is left if both restart together, one from an old disk, after every journalist who had the tip has left. No vote can decide that, and keeping the tip is the right side to err on.
   The cure can lose an unfetched, overdue tip after two faults, as its file says.
