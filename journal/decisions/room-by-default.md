@@ -19,6 +19,7 @@ The lot needs no feedback, and is settled in one step. With no configured floodf
 The draw in a shortage still goes by the sample and not the estimate. In a large network that overshoots, which is now useful.
 
 `./hollowmere sim scenarios/defaults.json --routers 400 --duration 120`, with no router configured: none of 29,963 messages failed, no build was refused, and the p99 was 1,694 ms, or 1.09 times the floor.
+With `--seed 7`, after the changes to gossip, none of 30,834 failed and the p99 was 1,560 ms, against 1,719 ms for `everyday`.
 **That size does not fill even the old floodfills**, so it shows that the rule does no harm. That it cures the overload at 40,000 routers is arithmetic: 2,200 floodfills hold 545 records each, of 8,192.
 
 ## Far ends are a third
