@@ -4,7 +4,7 @@
     Status: open
     Test: StarvedRestartTest, TunnelAdmissionTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest, StartUpIT
 
-A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took 47.3 s in the last run (seed 7105), where it had taken 76 s. [The last section](#the-collapse-of-builds-is-cured) says what is left.
+A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took 44.0 s in the last run (seed 7105), where it had taken 76 s, which leaves no margin. [The last section](#the-collapse-of-builds-is-cured) says what is left.
 
 **How it showed.** Row R42 of [the check of the promises](../reviews/promise-checks.md), in the plans `one-core` and `two-cores`. Each restarted router reopens 13 destinations, and on one core gets about 44 ms of CPU a second.
 
@@ -141,5 +141,5 @@ Together they brought that 54 s down to 10 or 12; neither was measured alone. Th
 So about one draw in eight still misses, by up to 3 s, and the test still fails, but no longer at its first draw. **It can pass by chance again.** The median address takes 13 s.
 The slow ones lose a whole lookup of 9 s in queues, and then send to a lease whose tunnel has been closed for its queue. Joining takes 2.8 s, of which 2.5 are probably `RELAY_LIST_TIMEOUT`.
 
-On real processes, `one-core` 7105 missed once in eight, with 48.7 s before and 47.3 s with the two changes alone. There, 19 s pass before the router's sockets are open.
+On real processes, `one-core` 7105 missed once in eight, with 48.7 s before and 47.3 s with the two changes alone. With the cure for overloaded relays too it kept the promise, at 44.0 s, in one run. About 19 s pass before the router's sockets are open.
 That is about 1 s of CPU, a third of it the compiler's, and none of these shortened it beyond the noise: JDK 25's AOT cache, not compiling what runs only at the start, and linking fewer native signatures.
