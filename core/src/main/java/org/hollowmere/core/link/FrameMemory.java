@@ -11,21 +11,19 @@ final class FrameMemory {
     /** For credit and notices; for small cells and builds; and for the rest. */
     private static final int[] SIZES = {64, 384, Link.MAX_FRAME};
 
-    private static final int ONE_OF_EACH_BYTES = 64 + 384 + Link.MAX_FRAME + 3 * OutgoingFrame.STATE_BYTES;
-
-    /** The pools keep a ninth of the memory for reuse, or this many frames of each size if that is more. */
-    private static final int LEAST_POOLED = 1_024;
+    /** The most that the pools keep for reuse. */
+    private static final int POOLED_BYTES =
+            FramePool.MAX_SIZE * (64 + 384 + Link.MAX_FRAME + 3 * OutgoingFrame.STATE_BYTES);
 
     final SharedBuffer frames;
     final SharedBuffer signals;
     private final FramePool[] pools = new FramePool[SIZES.length];
 
     FrameMemory(long bytes) {
-        int pooled = (int) Math.max(LEAST_POOLED, bytes / 9 / ONE_OF_EACH_BYTES);
-        long shared = bytes - Math.min((long) pooled * ONE_OF_EACH_BYTES, bytes / 2);
+        long shared = bytes - Math.min(POOLED_BYTES, bytes / 2);
         signals = new SharedBuffer(shared / 4);
         frames = new SharedBuffer(shared - signals.capacity());
-        for (int i = 0; i < pools.length; i++) pools[i] = new FramePool(SIZES[i], pooled);
+        for (int i = 0; i < pools.length; i++) pools[i] = new FramePool(SIZES[i]);
     }
 
     OutgoingFrame take(int length) {

@@ -4,17 +4,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A pool of reusable frames of one size, so that forwarding allocates nothing. Frames that stay unused are released to the GC. */
 final class FramePool {
+    static final int MAX_SIZE = 1_024;
     private static final long TRIM_MILLIS = 2_000;
 
     private final int frameCapacity;
-    private final int maxSize;
     private @Nullable OutgoingFrame top;
     private int size;
     private int leastSize;
     private long trimAt = Long.MIN_VALUE;
 
-    FramePool(int frameCapacity, int maxSize) {
-        this.maxSize = maxSize;
+    FramePool(int frameCapacity) {
         this.frameCapacity = frameCapacity;
     }
 
@@ -32,7 +31,7 @@ final class FramePool {
             leastSize = size;
             trimAt = now + TRIM_MILLIS;
         }
-        if (size == maxSize) return;
+        if (size == MAX_SIZE) return;
         frame.next = top;
         top = frame;
         size++;
