@@ -4,15 +4,16 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
+- [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
+- [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
+- [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
@@ -50,6 +51,7 @@ Written by `scripts/journal-index`.
 - [`adopt` could sign a retention that neither folder had](adopt-wrong-retention.md)
 - [A `.b32.i2p` name was not found while its owner was online](alias-denied.md)
 - [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
+- [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Every user of the machine could use SOCKS and SAM](any-user-could-use-the-proxy.md)
 - [The audit blamed a router for the time in which it was frozen](audit-counts-frozen-time.md)
 - [The author of a reply did not keep its files, and was told that the hosts had them](author-lacks-own-files.md)
@@ -237,6 +239,7 @@ Written by `scripts/journal-index`.
 - [A kill right after a salvage left the old database in free blocks](kill-leaves-replaced-database.md)
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
+- [A call that had been held back was sent when a dead relay's ban lapsed](lapsed-ban-frees-a-call.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
 - [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
@@ -377,6 +380,7 @@ Written by `scripts/journal-index`.
 - [A reply that was sent was reported as failed](reply-reported-as-failed.md)
 - [Twelve datagrams a second kept long messages out](reservations-held-by-waiting.md)
 - [A reset could cross a byte stream as a clean end](reset-as-clean-end.md)
+- [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
 - [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
 - [A tip that was sent again after a kill did not become the last word](resumed-tip-not-last-word.md)

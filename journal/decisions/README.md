@@ -21,6 +21,7 @@ Written by `scripts/journal-index`.
 - [Work for openings](garlic-proof-of-work.md)
 - [One session for each stream, behind a masked header](garlic-sessions.md)
 - [A conversation beside a flood of openings](gateway-turns.md)
+- [Gossip by ids, and one fetch at a start](gossip-by-ids.md)
 - [Hosted mail on a thin line](hosted-mail-on-a-thin-line.md)
 - [Hostile neighbours, and a relay that took a jam for idleness](hostile-neighbours.md)
 - [Invalid keys, and retry loops that keep a dead choice](invalid-keys.md)
@@ -59,6 +60,7 @@ Written by `scripts/journal-index`.
 - [Small files first, and leaving a dead host on a slow line](newsroom-transfers.md)
 - [Telling people only what is known](newsroom-what-is-known.md)
 - [One congestion controller](one-controller.md)
+- [One class decides what is believed of the table](one-judge-of-the-table.md)
 - [One replicated store](one-replicated-store.md)
 - [The console and the packages](operator-console-and-packages.md)
 - [Bundles for Windows, macOS and ARM](other-systems.md)
@@ -72,6 +74,7 @@ Written by `scripts/journal-index`.
 - [A relay and a client are assembled apart](relay-and-client.md)
 - [Roles: one rule for small networks](relay-roles.md)
 - [Promise 4 by addition](restart-budget.md)
+- [Room for records and tunnels, with no operator's help](room-by-default.md)
 - [Room for the streams of a crowd](room-for-crowds.md)
 - [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
 - [A router's footprint: one thread, the quick compiler and a shared start-up cache](router-footprint.md)

@@ -18,6 +18,7 @@ Written by `scripts/journal-index`.
 - [Tests changed with the redesign of membership](changed-tests-membership.md)
 - [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
 - [Changed tests of hosts and administrators, after the move onto the store](changed-tests-newsroom-hosts.md)
+- [The heap of the pacing tests](changed-tests-pacing-heap.md)
 - [The tests that changed with the work on relays](changed-tests-relay.md)
 - [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)
 - [Changed tests, checked by someone else](changed-tests-reviewed.md)
@@ -29,6 +30,7 @@ Written by `scripts/journal-index`.
 - [Tests that changed with fast transfers](changed-tests-transfers.md)
 - [The tests of tunnels and guards that changed after `557cbaf4`](changed-tests-tunnels.md)
 - [Tests changed with the bridges' recovery and the routers' upkeep](changed-tests-upkeep.md)
+- [A second reading of the changes after `4aca819d`](changes-after-4aca819d.md)
 - [Every change until `179b17f6`](changes-until-179b17f6.md)
 - [Does each rule of congestion control have a test?](congestion-rules-tested.md)
 - [The tests of the pages, defaults and input fail without their cures](cures-taken-out.md)
