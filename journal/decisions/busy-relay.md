@@ -29,7 +29,7 @@ In order, with C2, on four cores of a busy machine, twice. Differences of under 
 | one signature for most of libsodium, and null pointers as integers | 21.0, 20.6 |
 | AES-GCM on links between relays | 14.9, 20.4 |
 | receiving runs whole (UDP GRO) | 12.2, 17.5 |
-| pools of frames that grow with the heap | 17.0, 17.4: no gain shown, and it took a ninth of the links' memory, so it was reverted after the runs above |
+| pools of frames that grow with the heap | 17.0, 17.4: no gain shown, and it took a ninth of the links' memory, so it was reverted after the runs above. On two busy cores, 1,000 cells a second were then 117, 159 and 130, against 161, 128 and 134 with it |
 | **a run of packets for each neighbour's turn** | 8.7, 13.1 |
 | only each tunnel's first frame in a link's heap | 9.4, 9.5 |
 
