@@ -18,7 +18,6 @@ Written by `scripts/journal-index`.
 - [Tests changed with the redesign of membership](changed-tests-membership.md)
 - [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
 - [Changed tests of hosts and administrators, after the move onto the store](changed-tests-newsroom-hosts.md)
-- [The heap of the pacing tests](changed-tests-pacing-heap.md)
 - [The tests that changed with the work on relays](changed-tests-relay.md)
 - [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)
 - [Changed tests, checked by someone else](changed-tests-reviewed.md)
