@@ -30,7 +30,7 @@ the early SOCKS reply, the monthly cap (accepted reservations are a floor), `Tab
 
 ## Changed tests
 
-The reader compared every hunk that removes a line of a Java test or fixture. Tests that were deleted whole were judged by their list. Those that are not named here are as strict as before, or stricter.
+The reader compared every hunk that removes a line of a Java test or fixture, up to the commit "Put the pacing tests' heap back, since links have their memory again". Tests that were deleted whole were judged by their list. Those that are not named here are as strict as before, or stricter.
 
 | test | verdict |
 | --- | --- |
@@ -44,6 +44,9 @@ The reader compared every hunk that removes a line of a Java test or fixture. Te
 | `twoTunnelsThatReportQueues…` | **Weaker**: it no longer shows that streams start. `ReportedQueuesTest` has lying relays in a whole network |
 | `SourceAddressTest`, `ProxiedRpcTest`, `SafeRouteTest` | Other cards and ranks, since the bound of the roles moved. The assertions are the same. **That hides a cost**: three cards are all far ends one time in 27, where it was one in 64 |
 | `SecondRoleTest` | The old steps stay, as an expected failure. Sound |
+| `MigrationTest`, `FormatOneTest`, `UpgradedDeskTest` | Wait for the hosts' imports, which is an event. Sound, but none now publishes during an import |
+| `PacingTest` | Was given a larger heap to make it pass. That is reverted, and the links were mended instead |
+| `scenarios/tenfold.json` | Its seed and workload were replaced, and are restored |
 | T57 and its stories | Ask less than at `4aca819d`, and more than at `179b17f6`. Accepted: the warning names the risk, consent is needed, and replies, erasures and the saved roster still need two hosts |
 
 ## The checkers, from `179b17f6` to `4aca819d`
