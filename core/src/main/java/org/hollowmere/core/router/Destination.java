@@ -27,6 +27,12 @@ public interface Destination extends Resolver {
     /** Whether it is a source's or a desk's, and makes no call, since one that saw its router start could see that too. */
     boolean lacksSafeRoute();
 
+    /**
+     * Keeps its inbound tunnels as they are for a transfer, which is then slower. Otherwise the lease set, which anyone who
+     * knows the address can read, shows when one begins.
+     */
+    default void hideIncomingTransfers() {}
+
     Aliases aliases();
 
     RouterStatus.OfDestination status();

@@ -7,12 +7,14 @@ import java.util.SplittableRandom;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.client.OwnedTunnel;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stream between lines of 100 Mbit/s, in virtual time, with a round trip of 0.7 s. */
 @Tag("slow")
@@ -47,6 +49,32 @@ class FastTransferTest {
                 .as("16 MiB more, which take the line 1.9 s")
                 .isLessThan(2_500);
         assertThat(sender.paths.size() + receiver.paths.size() - paths).isLessThanOrEqualTo(8);
+    }
+
+    /** Anyone with a newsroom's invitation could see its hosts' leases turn wide, and so when a tip with files came. */
+    @Test
+    void aHostThatHidesTransfersPublishesNothingNewForOne() throws Refused {
+        receiver.destination().hideIncomingTransfers();
+        assertThatATransferChangesNoLease();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/leases-show-a-transfer.md")
+    void norDoesAnyOtherAddress() throws Refused {
+        assertThatATransferChangesNoLease();
+    }
+
+    private void assertThatATransferChangesNoLease() throws Refused {
+        network.run(20_000);
+        List<Lease> before = receiver.leaseSet().leases();
+        receiver.published.clear();
+
+        var _ = millisUntilReceived(30);
+        network.run(20_000);
+
+        assertThat(receiver.received).hasSizeGreaterThanOrEqualTo(30);
+        assertThat(receiver.published)
+                .allSatisfy(leaseSet -> assertThat(leaseSet.leases()).hasSameElementsAs(before));
     }
 
     @ParameterizedTest

@@ -17,6 +17,10 @@ public final class HostedNewsroom {
     public static NewsroomHost open(Path keyFile, long quotaBytes, DataDirectory data, RouterLoop loop) throws Problem {
         SeatKey key = HostedStore.readKey(keyFile, NewsroomRecord.PURPOSE, OldHostKey::parseAny);
         Path folder = data.root().resolve("newsroom");
-        return HostedStore.run(folder, key, loop, () -> new NewsroomHost(folder, key, quotaBytes), NewsroomHost::start);
+        return HostedStore.run(folder, key, loop, () -> new NewsroomHost(folder, key, quotaBytes), (host, network) -> {
+            // Anyone with the invitation can look a host up, and must not learn when a tip came.
+            network.hideIncomingTransfers();
+            host.start(network);
+        });
     }
 }

@@ -70,7 +70,7 @@ public final class HostedStore {
 
     /** The same, for a service that wraps a {@link StoreHost}. */
     public static <H extends RpcTransport.Service> H run(
-            Path folder, SeatKey key, RouterLoop loop, Opener<H> opener, BiConsumer<H, RpcTransport> start)
+            Path folder, SeatKey key, RouterLoop loop, Opener<H> opener, BiConsumer<H, StreamNetwork> start)
             throws Problem {
         try {
             H host = opener.open();

@@ -113,6 +113,11 @@ public final class StreamNetwork implements RpcTransport {
         return Timeouts.DEFAULT;
     }
 
+    /** See {@link Destination#hideIncomingTransfers}. */
+    public void hideIncomingTransfers() {
+        loop.execute(destination::hideIncomingTransfers);
+    }
+
     public void close() {
         loop.execute(destination::close);
     }
