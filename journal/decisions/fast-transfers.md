@@ -52,6 +52,7 @@ There, one new network gave no result in time, and single transfers of 1 MiB too
 | a tip of 300 MB from 20 Mbit/s, one run by itself | 378, earlier | 190.5 | 190 | |
 
 SAM's figures had opening credit from the responder too, which [has gone](#what-it-gave-away), so an upload by SAM now takes a round trip or two more.
+**The lab's routers are listed, so the rows for the socket and SAM do not hold for a receiver with the default options.** Downloads, as by SOCKS, come in through unpublished tunnels, and keep their speed.
 The tip's figure is from before hosts kept their tunnels small, which makes tips slower again.
 Another real run of the new code, with 40 routers on three cores of an overloaded machine, gave 1.38 s for 100 kB by SOCKS, and 3.3 and 3.0 s for 1 MiB by the socket and SOCKS.
 So **no real run shows a gain for 1 MiB by the socket**, and it may be slower than it was. It needs a run on a quiet machine.
@@ -84,9 +85,9 @@ From the four senders with 100 Mbit/s, Tor carried 240 to 360 KiB/s, and Hollowm
 A second reader found two leaks in the first version.
 
 - **The responder's opening credit** fell with each open connection, so a stranger could count a hidden site's visitors. Only callers give it now. A site can still read that count off a SAM client that calls it.
-- **The lease set changed within seconds of a transfer's start**, so anybody with an invitation could date a tip. A newsroom's host now keeps its published tunnels as they are, so a tip has two small ones.
+- **The lease set changed within seconds of a transfer's start**, so anybody with an invitation could date a tip. A newsroom's host, and any address on an unlisted router, now keeps its published tunnels as they are, so what is sent to it has two small ones.
   Keeping them always wide was written too, and dropped: a guard is told the class, and would know a host by its idle wide tunnels.
-  **Any other address [still shows it](../bugs/leases-show-a-transfer.md).** By reading, it always did, from about 800 kB, or from 140 kB with a queue. The cure is wide tunnels beside the published ones, offered only to the sending stream. That needs a third pool, and was not built.
+  **An address on a relay [still shows it](../bugs/leases-show-a-transfer.md).** By reading, it always did, from about 800 kB, or from 140 kB with a queue. The cure is wide tunnels beside the published ones, offered only to the sending stream. That needs a third pool, and was not built.
 
 A sender that is fast enough to be offered a loan also sees when others hold one. And hops of wide tunnels are drawn only among relays that claim 20 Mbit/s, as those of hot ones were.
 

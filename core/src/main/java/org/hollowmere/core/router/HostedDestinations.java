@@ -62,6 +62,7 @@ final class HostedDestinations {
                 });
         var destination = new HostedDestination(
                 host, keys, address, publish, setup.instruments().destination(address), listener);
+        if (publish && setup.config().profile() instanceof RouterProfile.Unlisted) destination.hideIncomingTransfers();
         destinations.put(address, destination);
         shareOutSpares();
         return destination;

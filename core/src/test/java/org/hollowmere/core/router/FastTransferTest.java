@@ -23,14 +23,14 @@ class FastTransferTest {
 
     private final VirtualNetwork network = new VirtualNetwork(4, 20);
     private final App sender;
-    private final App receiver;
-    private final Stream stream;
+    private App receiver;
+    private Stream stream;
     private int sent;
 
     FastTransferTest() throws Refused {
         Machine from = network.join(network.bootstrap());
         Machine to = network.join(network.bootstrap());
-        List.of(from, to).forEach(Machine::becomeHiddenServer);
+        from.becomeHiddenServer();
         for (List<Machine> machines : List.of(network.floodfills, network.relays, List.of(from, to)))
             machines.forEach(machine -> network.uplinkDelays.put(machine.endpoint, 25));
         sender = from.host();
@@ -59,8 +59,17 @@ class FastTransferTest {
     }
 
     @Test
+    void norDoesAnAddressOnAnUnlistedRouter() throws Refused {
+        Machine hidden = network.join(network.bootstrap());
+        hidden.becomeHiddenServer();
+        receiver = hidden.host();
+        stream = sender.connect(receiver);
+        assertThatATransferChangesNoLease();
+    }
+
+    @Test
     @ExpectedToFail("journal/bugs/leases-show-a-transfer.md")
-    void norDoesAnyOtherAddress() throws Refused {
+    void norDoesOneOnARelay() throws Refused {
         assertThatATransferChangesNoLease();
     }
 
