@@ -99,6 +99,7 @@ async def a_tip_that_nobody_has_fetched(room):
     overdue = tip.rows[-1]["until"] < date()
     room.claim("T56", overdue and whole(inbox, tip), "it is read, with its file, weeks after its date", tip, inbox)
     room.claim("T11", not visit.says("Nothing is stored"), "and its source is not told that it has gone", visit)
+    room.claim("T66", visit.says("Still stored there, with any files: 1."), "but that it is still stored", visit)
     await day(33)
     erased = await until(lambda: not any(host.stored() for host in hosts), 70)
     room.claim("T39", erased and not (await room.inbox("Ben")).row(tip.msg), "once it is fetched, it is erased")

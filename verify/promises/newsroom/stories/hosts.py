@@ -19,7 +19,8 @@ async def two_hosts_one_down_one_restarted(room):
     )
     room.claim("T13", warned(listing) and warned(visit), "a restarted host is not believed alone", listing, visit)
     nothing = refused.code and refused.says("nothing was sent", "Nothing was sent")
-    room.claim("T57", nothing, "without consent nothing is sealed on one host's word", refused)
+    room.claim("T57", refused.code and agreed.code, "nothing is sealed on one host's word, even with consent", agreed)
+    room.claim("T64", nothing, "without consent nothing is sealed on one host's word", refused)
     told = not agreed.code and agreed.says("cannot check") and agreed.rows[-1]["state"] == "one_disk"
     room.claim("T20", told, "with consent it is sent, after a warning, and said to be on one disk", agreed)
     two.start()

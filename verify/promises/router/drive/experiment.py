@@ -41,14 +41,22 @@ from drive.watching import inspect, watch, watch_self
 from judge.rules import OUTCOME_S, RECOVER_S, SETTLE_S
 
 
+async def write_cards(file: pathlib.Path, some: list[Router]) -> None:
+    cards = [await r.cli("card", "--listen", f"{r.ip}:{r.port}") for r in some]
+    file.write_text("".join(said.splitlines()[-1] + "\n" for said in cards))
+
+
 async def experiment():
     routers.extend(map(Router, range(args.routers)))
     run.relays, run.prober, run.ends = routers[: -args.ends - 1], routers[-args.ends - 1], routers[-args.ends :]
     run.dests = [f"{name}{r.n}" for r in run.ends for name in ("plain", "box")]
     if "full-disk" in args.nemesis:
         sh("mount", "-t", "tmpfs", "-o", "size=48m,mode=700", "disk", run.ends[0].dir)
-    cards = [await r.cli("card", "--listen", f"{r.ip}:{r.port}") for r in routers if r.floodfill]
-    (args.out / "bootstrap").write_text("".join(said.splitlines()[-1] + "\n" for said in cards))
+    await write_cards(args.out / "bootstrap", [r for r in routers if r.floodfill])
+    for r in run.ends if args.cards else ():
+        r.bootstrap = args.out / f"bootstrap{r.n}"
+        await write_cards(r.bootstrap, known := evil.sample(run.relays, args.cards))
+        note("cards", router=r.n, of=[relay.n for relay in known])
     for r in run.ends[:3]:
         r.options += [
             "--socks",
@@ -73,6 +81,9 @@ async def experiment():
     if args.hostile:
         corrupt()
     await plan_hosts()
+    for r in run.relays if args.cards else ():
+        if r not in run.hosts:
+            r.options.remove("--public-location")
     if args.midnight:
         run.epoch = int((86_400 - now() % 86_400 - args.midnight) * 1e9)
     for r in routers:

@@ -59,6 +59,7 @@ from drive.faults.restarts import (
     wipe_floodfills,
 )
 from drive.manners import manners
+from drive.operators import monthly_cap, move_twice, revoke, site_stops
 from drive.state import evil, note, now
 
 
@@ -130,6 +131,10 @@ NEMESES = {
         starve,
         crowd,
         manners,
+        monthly_cap,
+        revoke,
+        move_twice,
+        site_stops,
         betray,
         misdirect,
         hot_key,

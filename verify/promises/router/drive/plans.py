@@ -15,6 +15,8 @@ PLANS = {
     "half": "--nemesis half,kill-relays,no-floodfill --load 0.6 --seconds 120 --delay 50",
     "nat": "--nemesis kill-ends,wipe,rebind,rollback,half --nat --routers 18 --load 0.6 --seconds 1 --delay 20",
     "dead-bootstrap": "--nemesis dead-bootstrap --routers 16 --load 0.6 --warm 40 --seconds 1",
+    "defaults": "--nemesis kill-ends,wipe,kill-relays,rollback,half --routers 18 --ends 4 --unlisted 4 --cards 3 --load 0.6 --warm 40 --seconds 1 --delay 20",
+    "operators": "--nemesis site-stops,revoke,move-twice+monthly-cap --hosts --routers 14 --load 0.5 --seconds 1",
     "bridges": "--nemesis kill-bridge,kill-bridge,pause-bridge,kill-bridge,kill-all-bridges+reset-connections --routers 16 --unlisted 3 --bridged 3 --load 0.6 --warm 30 --seconds 100 --delay 20",
     "bridged-restarts": "--nemesis kill-ends,wipe,kill-bridge,dead-bootstrap --routers 18 --ends 4 --unlisted 4 --bridged 4 --load 0.6 --warm 40 --seconds 1 --delay 20",
     "clocks": "--nemesis clock-step+crash-loop,move,rollback --midnight 75 --delay 20 --echo 2 --load 0.6 --seconds 90",

@@ -41,7 +41,7 @@ class Router:
         self.options += ["--testnet"] * args.testnet + ["--console", str(CONSOLE_PORT + n)]
         self.options += ["--up-kbit", str(args.kbit)] * bool(args.kbit) + ["--log-level", args.log_level]
         self.busy, self.tags, self.wants_reader, self.sam, self.outside = False, set(), False, None, None
-        self.has_lost_mail = False
+        self.has_lost_mail, self.bootstrap = False, args.out / "bootstrap"
         self.environment = {"LD_PRELOAD": str(args.out / "shim.so"), "RECORD_KNOBS": f"{self.dir}.knobs"}
         self.dir.mkdir(0o700)
         with open(f"{self.dir}.knobs", "w+b") as file:
@@ -82,7 +82,7 @@ class Router:
                     "--listen",
                     f"{self.ip}:{self.port}",
                     "--bootstrap",
-                    args.out / "bootstrap",
+                    self.bootstrap,
                     *self.options,
                 ],
                 stdout=log,

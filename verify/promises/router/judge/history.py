@@ -94,7 +94,7 @@ class History:
         ]
 
     def has_hosts(self, dest):
-        return bool(self.hosts) and (dest or "").startswith("box")
+        return bool(self.hosts) and (dest or "").startswith(("box", "vault-hosted"))
 
     def closed(self, dest, since, till):
         """Whether the faults allow that mailbox's group to have been closed at some time."""

@@ -80,6 +80,10 @@ RULES = {
     "hostile-silences": 60,
     "sends-to-private-address": 60,
     "amplifies": 60,
+    "monthly-cap": 67,
+    "revoked-token": 68,
+    "early-socks-reply": 69,
+    "moved-mail": 70,
 }  # A rule's name: the promise that it checks.
 
 # Printed as broken, but the exit status ignores them. It is the first 15 s after a pause that stopped both clocks, which a

@@ -46,7 +46,7 @@ def report(folders, judged):
         for rule, evidence in bad:
             broken[rule][folder.name].append(evidence)
     print()
-    for number in range(1, 61):
+    for number in sorted({*range(1, 61), *RULES.values()}):
         rules = [rule for rule, n in RULES.items() if n == number]
         found = [
             f"{rule}{' (a stated limit)' * (rule in STATED_LIMITS)} in "
