@@ -8,6 +8,7 @@ Written by `scripts/journal-index`.
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
+- [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
@@ -15,6 +16,7 @@ Written by `scripts/journal-index`.
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)

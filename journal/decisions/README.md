@@ -16,6 +16,7 @@ Written by `scripts/journal-index`.
 - [Not waking for acks and keepalives](deferrable-packets.md)
 - [How a drop resumes, and what that leaves behind](drop-resuming.md)
 - [Fail-stop: a router that meets a bug exits](fail-stop.md)
+- [Transfers at the speed of the line](fast-transfers.md)
 - [Newsrooms of format 1 open in place](format-1.md)
 - [Fuzzing behind the cryptography](fuzzing.md)
 - [Work for openings](garlic-proof-of-work.md)
