@@ -53,7 +53,7 @@ There, one new network gave no result in time, and single transfers of 1 MiB too
 
 SAM's figures had opening credit from the responder too, which [has gone](#what-it-gave-away), so an upload by SAM now takes a round trip or two more.
 **The lab's routers are listed, so the rows for the socket and SAM do not hold for a receiver with the default options.** Downloads, as by SOCKS, come in through unpublished tunnels, and keep their speed.
-The tip's figure is from before hosts kept their tunnels small, which makes tips slower again.
+The tip's figure is from before hosts kept their tunnels small, which makes tips slower again. One of 30 MB then took 42 s, and was sent at 1.5 MB/s. By extrapolation, 300 MB take about 230 s.
 Another real run of the new code, with 40 routers on three cores of an overloaded machine, gave 1.38 s for 100 kB by SOCKS, and 3.3 and 3.0 s for 1 MiB by the socket and SOCKS.
 So **no real run shows a gain for 1 MiB by the socket**, and it may be slower than it was. It needs a run on a quiet machine.
 
