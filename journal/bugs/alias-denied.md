@@ -16,6 +16,7 @@
 The last two were found because the test still failed on three seeds of four.
 
 **Cost.** Six times as many stores for each SAM session: eight in 10 s. A name that does not exist times out more often while floodfills fail.
+The stores turned out to be a quarter of a SAM router's bytes, and [were replaced by checks](../decisions/upkeep.md).
 
 **Not shown.** Lease lookups skip floodfills in the same way. I tried the last cause on them, on ten seeds, with and without a stalled owner, and got no false answer, so they are unchanged.
 

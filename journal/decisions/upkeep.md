@@ -1,0 +1,102 @@
+# What an ordinary router spends, and where a third of its bytes went
+
+*2027-01-08.*
+
+**The problem.** Between `557cbaf4` and `179b17f6`, 100 real routers with SAM clients came to use 47% more CPU for each message and 36% more bytes. The simulator showed 4%.
+The targets, beside Tor in the same run: 1.5 times its CPU, 0.8 times its bytes, no more memory than `179b17f6`, and a p99 under 1.56 s.
+
+**The result.** The bytes are won back, and are at the target's edge. **CPU and memory miss theirs**, and the p99 meets its own only in some runs. [The figures](#on-real-processes) are below.
+
+## Where the 36% went
+
+It was found by reading what only a SAM session does. It publishes an [alias](apps-aliases.md), and [the cure for a false "not found"](../bugs/alias-denied.md) stored that every 10 s and not every 60:
+at eight floodfills, under eight new keys, with eight replies. That cost twice as much as the lease set's own renewals. The simulator's destinations published no alias, so it saw none of it.
+
+| 36 real routers, 70 s, one run each | bytes for each byte | packets a router a second | CPU for each message, ms |
+| --- | --- | --- | --- |
+| the parent of `802575a9` | 31.2 | 65.6 | 25.0 |
+| `802575a9` | 43.4 | 95.3 | 32.3 |
+
+The simulator also missed that a byte stream shows no receipts. So its receiver writes back, and that answer had a receipt of its own. `traffic.sam` now models both: it takes the bytes from 25.7 to 38.5, where real processes have 36.
+
+Four earlier tries at that table measured nothing, since routers of that age refuse all builds when they start short of CPU.
+
+## What each change gains
+
+Simulated, one run each, each row on top of the last: 100 routers, none behind NAT, with `everyday`'s traffic, `traffic.sam`, and 130 s after a warm-up of 60. The p99 moves by 50 ms with the luck of the paths.
+
+| | bytes for each byte | packets a second | wake-ups a second | p99, ms |
+| --- | --- | --- | --- | --- |
+| before | 38.4 | 93.8 | 65 | 1,418 |
+| an alias is checked in the renewals' cell | 27.6 | 61.7 | 45 | 1,343 |
+| short renewals | 26.2 | 61.0 | 44 | 1,331 |
+| timers with slack | 26.4 | 61.5 | 39 | 1,373 |
+| the next request acknowledges a short reply | 25.0 | 55.8 | 36 | 1,379 |
+
+**Aliases.** A reader is told "not found" only if none of the replicas that it asks has the entry. So it is enough to know that two still have it, and to store it everywhere once either NACKs.
+A NACK is free until it happens, and the check needs no timer, cell or reply of its own.
+- Rejected: a longer warm-up for aliases. A name that does not exist would time out for minutes after each restart.
+- Rejected: the lease set's replicas passing the alias on. It saves only the tunnel's three hops, which the shared cell saves too.
+- The price: if five replicas restart unseen, and the two that were just checked then fall silent or lie, the name can be denied until the next check, 16 s later.
+
+**Short renewals.** A renewal was 172 bytes, and is 88. Four of them and a lease fit a cell of the middle size with three bytes to spare, with IPv4; the name carries the time for that reason.
+The floodfill's table of handles replaces its cache of ephemeral keys. That cache pushed out its oldest entry, which cost only a key agreement. A lost handle would cost a renewal, so this table refuses new ones instead.
+On paper, one renewal that the endpoint copies to four replicas would save a SAM router 2% more. It needs a key that the replicas share, with which one could answer for another.
+
+**Timers.** A count in a working copy gave these causes of 44 wake-ups a second:
+
+| | frames | a timer that an unread ack cancelled | acks that may not wait | delayed acks | keepalives and probes | the rest |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 27.6 | 7.6 | 2.5 | 2.4 | 2.2 | 2.1 |
+| with slack | 27.9 | 3.3 | 2.5 | 2.5 | 0.9 | 2.1 |
+
+A timer may now name a span, and fires in any turn within it. A first probe has 30 ms, and a keepalive the 100 ms *before* its time. Later probes have none, so a dead neighbour is suspected 30 ms later at worst, and no later on a busy router.
+[An earlier trial](quiet-links-and-quick-acks.md) let every link timer be late, and was dropped.
+Tried and not kept: acks at once after a gap of 10 ms and not 100, and deferrable acks of up to 16 packets. Together they saved two of the cheapest wake-ups, but the second can leave a sender with a small window waiting.
+
+**Replies.** A reply that is the only carrier of a receipt needs no timer of its own: if it is lost, the peer asks again (Birrell and Nelson, 1984). So its own receipt waits for the next request, or 8 s.
+It is for byte streams alone, since other applications are shown their receipts. Three things would hide a loss, and each ends the wait: a later ACK, a copy of the ACK on a second route, and a patient answer to a patient reply.
+A first contact is answered on two routes, so its reply still has a receipt of its own: about 1% of the bytes. A first version went on to probe after each late receipt; only a test that counted datagrams showed it.
+
+**Not built.**
+
+| option | would save | why not |
+| --- | --- | --- |
+| Marking renewals' cells as deferrable | about 8 wake-ups | Every hop would learn which cells they are, and a guard could signal to the endpoint by the mark |
+| The same for the last link alone, and for credit | about 3 | A deferrable packet is read with an old clock, and so may have no frames |
+| Fewer link acks | | Most cells travel alone, and a lone packet that is to be repaired quickly needs a second |
+| Fewer keepalives | up to 7 packets | They are how a dead inbound tunnel is noticed, and cost few wake-ups now |
+
+## Recovery
+
+RECOVERY
+
+## The cost of a wake-up
+
+`perf` on 14 of 40 real routers with SAM clients, whole processes, on a full machine: 13.7 ms a second, and 286 µs a wake-up.
+
+| the router's thread: compiled Java | kernel | interpreter | libsodium | libc and the JVM | the compiler's thread | all other threads, the collector too |
+| --- | --- | --- | --- | --- | --- | --- |
+| 52% | 23% | 6% | 6% | 6% | 6% | 1% |
+
+SAM has no threads, and its code is under 1%. The link layer is 11%, the JDK's selector 4%, and direct buffers 4%. No compiled method has over 1.5%, and a getter of three instructions costs 1 µs: the time goes to cache and TLB misses after each sleep.
+So only touching less helps. Asking the carrier whether it is a bridge was 1.4%, and is now done once. Nothing else was that cheap to remove.
+
+| JVM option | gain | why it does not ship |
+| --- | --- | --- |
+| `+UseTransparentHugePages` | 6 and 11% of the CPU, in two runs of 100 routers | 5.4 MB more |
+| `CompileThresholdScaling=0.1` | about 5%, in one run with a third of 45 routers | 3.7 MB more |
+| C2 at low thresholds | none: it compiled for 51 ms a second, and spoiled the run | |
+
+**Memory.** The start-up cache had come to hold a bridge's classes, and with them their strings and mirrors in every router's heap. They now have a cache of their own: an idle router's private memory fell from 37.3 to 36.3 MB.
+Code that runs only at the start is no longer compiled: 0.5 MB of code less, and 5 MB less of the compiler's scratch memory just after the start. Neither was measured alone under load.
+
+## On real processes
+
+REAL
+
+**The roofline.** A router wakes 25 times a second for frames, of which messages and their receipts are half. At the 55 µs of a C program that is 1.4 ms a second, and signatures and key agreements add perhaps 0.5: 3 ms for each message.
+Tor takes 8, and sends 52 packets a second where we send 62. So what is left is not the count but the price of a wake-up in C1's scattered code. With no wake-up but for frames we would still take about 13 ms.
+The next step is code compiled ahead of time with profiles, and laid out by them.
+
+Of the 3 MB of memory, 1.2 are the indexes of the jars that have been added since, which the class loader opens at its first miss. The rest was not traced.
