@@ -5,7 +5,7 @@
 **The problem.** Between `557cbaf4` and `179b17f6`, 100 real routers with SAM clients came to use 47% more CPU for each message and 36% more bytes. The simulator showed 4%.
 The targets, beside Tor in the same run: 1.5 times its CPU, 0.8 times its bytes, no more memory than `179b17f6`, and a p99 under 1.56 s.
 
-**The result.** The bytes are won back, and are at the target's edge. **CPU and memory miss theirs**, and the p99 meets its own only in some runs. [The figures](#on-real-processes) are below.
+**The result.** The bytes are won back, and miss their target by under 1%. **CPU and memory miss theirs**, and the p99 meets its own only in some runs. [The figures](#on-real-processes) are below.
 
 ## Where the 36% went
 
@@ -69,7 +69,18 @@ A first contact is answered on two routes, so its reply still has a receipt of i
 
 ## Recovery
 
-RECOVERY
+Simulated, without and then with the timers' slack and short renewals. No message failed. These are shortened runs: `storm` with 250 routers for 170 s, on seeds 4710 to 4712, and `restart` with 150 for 400 s, once.
+
+| | without | with |
+| --- | --- | --- |
+| `storm`: p99, ms | 2,181, 2,080, 1,821 | 2,032, 2,387, 1,810 |
+| its worst minute | 3,130, 2,592, 2,094 | 2,399, 3,086, 2,008 |
+| a tunnel's repair, p99, s | 7.3, 6.5, 6.5 | 6.8, 6.8, 6.8 |
+| a dead lease, p99, s | 8.2, 8.3, 8.6 | 8.5, 8.4, 8.2 |
+| `restart`: the median and the slowest, s | 4.65, 8.75 | 4.67, 10.7 |
+| its p99, ms | 3,514 | 3,279 |
+
+The storms differ less than their seeds do. One run cannot say whether the slowest restart is luck.
 
 ## The cost of a wake-up
 
@@ -93,10 +104,19 @@ Code that runs only at the start is no longer compiled: 0.5 MB of code less, and
 
 ## On real processes
 
-REAL
+100 routers with SAM clients, for 130 s after a warm-up of 200. The systems ran side by side, with eight cores each, twice. None of our messages failed.
+A third run is left out: its host was starved, Tor's network never formed, and a third to a half of our messages failed, at both commits.
+
+| | CPU for each message, ms | bytes for each byte | packets a second | memory (PSS), MB | p99, s |
+| --- | --- | --- | --- | --- | --- |
+| `179b17f6` | 28.3, 26.7 | 36.2, 35.9 | 102, 101 | 40.2, 40.0 | 1.76, 1.64 |
+| with these changes, and the day's others | 18.9, 17.0 | 24.2, 23.8 | 64, 62 | 42.9, 43.1 | 1.64, 1.51 |
+| Tor 0.4.9.11 | 8.0, 7.6 | 30.0, 29.7 | | 68.7 | 13.5, 11.5 |
+
+So the CPU is 2.35 and 2.23 times Tor's, and the bytes 0.807 and 0.801 times.
 
 **The roofline.** A router wakes 25 times a second for frames, of which messages and their receipts are half. At the 55 µs of a C program that is 1.4 ms a second, and signatures and key agreements add perhaps 0.5: 3 ms for each message.
-Tor takes 8, and sends 52 packets a second where we send 62. So what is left is not the count but the price of a wake-up in C1's scattered code. With no wake-up but for frames we would still take about 13 ms.
+Tor takes 8, and sends 52 packets a second where we send 62. So what is left is not the count but the price of a wake-up in C1's scattered code. With no wake-up but for frames we would still take at least 12 ms, by estimate.
 The next step is code compiled ahead of time with profiles, and laid out by them.
 
 Of the 3 MB of memory, 1.2 are the indexes of the jars that have been added since, which the class loader opens at its first miss. The rest was not traced.
