@@ -34,7 +34,7 @@ Simulated, one run each, each row on top of the last: 100 routers, none behind N
 | the next request acknowledges a short reply | 25.0 | 55.8 | 36 | 1,379 |
 
 **Aliases.** A reader is told "not found" only if none of the replicas that it asks has the entry. So it is enough to know that two still have it, and to store it everywhere once either NACKs.
-A NACK is free until it happens, and the check needs no timer, cell or reply of its own.
+A NACK is free until it happens, and the check needs no timer, cell or reply of its own. Holders that the renewals' tunnel may not reach are checked last, since they would need a cell in another.
 - Rejected: a longer warm-up for aliases. A name that does not exist would time out for minutes after each restart.
 - Rejected: the lease set's replicas passing the alias on. It saves only the tunnel's three hops, which the shared cell saves too.
 - The price: if five replicas restart unseen, and the two that were just checked then fall silent or lie, the name can be denied until the next check, 16 s later.

@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb.client;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -157,7 +158,7 @@ final class AliasPublisher {
         void check(int outboundTurn) {
             checked.clear();
             var conflicts = new PathConflicts();
-            for (RouterInfo holder : List.copyOf(holders.values())) {
+            for (RouterInfo holder : inOrderOfChecks(outboundTurn)) {
                 TunnelRpcClient.TunnelPair pair = tunnelRpc.choosePair(conflicts, outboundTurn, holder);
                 if (pair == null) continue;
                 store(pair, holder, null);
@@ -165,6 +166,13 @@ final class AliasPublisher {
                 checked.add(holder.id().revealPrefix());
                 if (checked.size() == CHECKED) return;
             }
+        }
+
+        /** Last come those that the renewals' tunnel may not reach, such as its own hops: they would need another cell. */
+        private List<RouterInfo> inOrderOfChecks(int outboundTurn) {
+            return holders.values().stream()
+                    .sorted(Comparator.comparing(holder -> !tunnelRpc.reaches(outboundTurn, holder)))
+                    .toList();
         }
 
         void storeWhereMissing() {

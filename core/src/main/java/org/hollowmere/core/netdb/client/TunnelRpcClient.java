@@ -126,6 +126,13 @@ public final class TunnelRpcClient {
         return out == null || in == null ? null : new TunnelPair(out, in, conflicts, floodfills);
     }
 
+    /** Whether a request to this floodfill can take the outbound tunnel whose turn that is. */
+    boolean reaches(int turn, RouterInfo floodfill) {
+        TunnelPair usual = choosePair(new PathConflicts(), turn);
+        TunnelPair pair = choosePair(new PathConflicts(), turn, floodfill);
+        return usual != null && pair != null && pair.out.equals(usual.out);
+    }
+
     boolean rulesOutATunnel(PathConflicts conflicts) {
         return tunnels.outbound().stream().anyMatch(conflicts::rulesOut);
     }
