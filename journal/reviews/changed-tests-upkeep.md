@@ -5,4 +5,3 @@
 | `SlowLineTest.alsoIfARoundTripTakesOverThreeSeconds` | No longer expected to fail | [Fixed](../bugs/line-too-slow-to-join.md) |
 | The promise checker's fault `reset-connections` | It still resets three times. If that found no connection, it goes on until it finds one, for up to 59 tries | A round that fell within `kill-all-bridges` found nothing to reset, blamed the kernel, and ended the run with no verdict. No round is shorter than before |
 | `VirtualBridges` (fixture) | A dial that was reset or closed no longer reaches the bridge | A real one does not |
-| `PacingTest` (fixture) | Its heap is 3 GiB above the shipped one, and not 4 GiB | It queues 45,000 frames without asking for room. When the shipped heap grew by 96 MiB, a heap of 4 GiB came to have less for frames, and the link was shed, as it should be. Frames have exactly the share that they had. No load or limit changed |
