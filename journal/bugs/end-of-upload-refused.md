@@ -9,3 +9,5 @@
 The frame that ends the input was sent whenever there was room for a full one. It was refused, and a refusal aborts the stream.
 
 **Fix.** Every frame now waits for room for exactly its own length.
+
+[The check of cf72fa38](../reviews/promise-checks.md), which is from before the cure, broke R53 in `bridges`, `clocks` and `defaults`, with two reset visits in each. They match this by their symptoms.
