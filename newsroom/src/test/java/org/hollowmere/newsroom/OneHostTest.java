@@ -3,6 +3,7 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -12,6 +13,7 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Standing;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -54,6 +56,24 @@ class OneHostTest {
         assertThat(sent.describe()).contains(Text.of("sent_provisional"));
         assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+    }
+
+    @Test
+    void aReplyThatIsHeldBackIsNotCalledAbsentThoughBothHostsListedIt() throws Exception {
+        newsroom.send(source, "tip");
+        newsroom.sync(ada);
+        newsroom.connect(ada).reply(source.thread().id(), "a reply");
+        var second = newsroom.key(2).address();
+        newsroom.network.tap = (_, to, request) -> {
+            boolean isForRoster = newsroom.parse(request) instanceof Request.ListLog list
+                    && list.selection().inline();
+            if (isForRoster && to.equals(second)) throw new IOException("cut");
+        };
+
+        SourceThread thread = newsroom.visitWithoutReading(source).read();
+
+        assertThat(thread.warnings()).contains(Text.of("source_reply_withheld"));
+        assertThat(thread.whyNoReplies()).isEqualTo(Text.of("no_replies_so_far"));
     }
 
     @Test

@@ -248,7 +248,8 @@ public record SourceThread(
         }
 
         SourceThread history(DirectoryView view, List<Page> pages, Optional<Set<ItemId>> missingFiles) {
-            boolean complete = pages.stream().allMatch(page -> page.complete().assurance() == Assurance.ALL)
+            boolean complete = !withheld
+                    && pages.stream().allMatch(page -> page.complete().assurance() == Assurance.ALL)
                     && missingFiles.isPresent();
             int withoutFiles = (int) filesOfTips().stream()
                     .filter(missingFiles.orElse(Set.of())::contains)
