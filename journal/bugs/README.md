@@ -7,7 +7,6 @@ Written by `scripts/journal-index`.
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
@@ -256,6 +255,7 @@ Written by `scripts/journal-index`.
 - [A removal that is published late can hide a loss on a host that a spare folder added](late-published-removal-hides-a-loss.md)
 - [A thread that was starred after the question was erased](late-star.md)
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
+- [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
@@ -512,6 +512,7 @@ Written by `scripts/journal-index`.
 - [A link to the web in a cleaned document could name the source](web-links-name-source.md)
 - [One lying gateway held back what was sent to a slow application](window-counts-the-application.md)
 - [A link's window grew for one round too many](window-overshoots.md)
+- [A source is told that no reply is waiting while one is held back](withheld-reply-called-absent.md)
 - [Hostile destinations could fill a caller's thread with proof of work](work-fills-the-thread.md)
 - [A clock that said 1970 let a host with an empty disk count at once](wrong-clock-ends-recovery.md)
 - [Setting a wrong clock ended a mailbox's warning that it had been restored](wrong-clock-ends-restore-warning.md)

@@ -1,7 +1,7 @@
 # An address's leases show when it begins to receive a transfer
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: WatchedAddressTest
 
 A message of 256 KiB makes its receiver exchange both inbound tunnels for wide ones, and publish them. Whoever knows the address learns the time by lookups alone, and can match it with a burst on a suspect's line. It needs no relay. A sender of short messages shows nothing.
@@ -13,3 +13,5 @@ A message of 256 KiB makes its receiver exchange both inbound tunnels for wide o
 | Leave the bit `wide` out of the record | It hides nothing, since both leases still change early |
 | Keep wide inbound tunnels always | Each hop is told the class. If only the store's hosts do so, a guard that sees idle wide tunnels all day knows that this IP address is a newsroom's or a mailbox's host |
 | Keep the published tunnels as they are, and give the wide ones only to the sender, in its stream | Two more tunnels during a transfer. A stranger could still probe, by sending one and timing how soon it gets wide leases. Try this first |
+
+**Cure.** None of those yet: an unlisted router, and a newsroom's host, changes no published tunnel for a transfer, so what is sent to it stays slow. [An address on a relay still shows it](leases-show-a-transfer.md).

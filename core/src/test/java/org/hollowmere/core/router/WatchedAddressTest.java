@@ -6,7 +6,6 @@ import java.util.List;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stranger who knows a hidden address does nothing but look it up. */
 class WatchedAddressTest {
@@ -18,7 +17,6 @@ class WatchedAddressTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/leases-date-a-transfer.md")
     void norALongOne() throws Refused {
         assertSameLeasesAfter(300_000);
     }
