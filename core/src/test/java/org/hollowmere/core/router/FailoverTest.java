@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Notice;
@@ -73,6 +76,31 @@ class FailoverTest {
         network.run(RestartTimers.MAX_PUBLICATION_DELAY + 10);
 
         assertThat(alice.leaseSet().leases()).contains(replacement);
+    }
+
+    @Test
+    void aFailingTunnelIsReplacedByTheQuickerOfTwoBuilds() {
+        network.run(20_000);
+        Tunnel.Outbound failing = alice.tunnels().outbound().getFirst();
+        int builds = alice.paths.size();
+
+        ((OwnedTunnel) failing).onNotice(new Notice(Notice.Kind.LEAVING), failing.endpoint());
+        network.run(20);
+        assertThat(alice.paths).hasSize(builds + 2);
+
+        network.run(3_000);
+        assertThat(alice.tunnels().outbound()).hasSize(2).doesNotContain(failing);
+    }
+
+    @Test
+    void aPopularAddressAddsAThirdLeaseWhenItNextReplacesOne() throws Refused {
+        Stream stream = network.relays.getLast().hostUnpublished().connect(alice);
+        for (int step = 0; step < 300; step++, network.run(100)) stream.send(new Message(new byte[100]));
+
+        ((OwnedTunnel) alice.tunnels().inbound().getFirst()).onRolesChanged();
+        network.run(10_000);
+
+        assertThat(alice.leaseSet().leases()).hasSize(3);
     }
 
     @Test
