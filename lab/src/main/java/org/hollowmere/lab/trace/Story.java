@@ -42,7 +42,8 @@ final class Story {
         addLeaseSets(sender, target);
         Fate fate = diagnosis.fate;
         add(fate.handedAt(), "HANDED OVER");
-        add(until, fate.reason() == null ? "DELIVERED" : "FAILED: " + Kind.code(fate.reason()));
+        add(fate.deliveredAt(), "DELIVERED");
+        if (fate.reason() != null) add(until, "FAILED: " + Kind.code(fate.reason()));
     }
 
     @Override
