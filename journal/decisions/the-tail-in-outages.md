@@ -18,7 +18,7 @@ At `179b17f6`, `outage` had a p99 of 3.6 times the floor among 2,000 routers, an
 | A router's acks and builds for its own guards waited for a round of all its links | They have every second turn |
 | A gateway with a queue behind a dead hop said "busy", so senders rested as if from a crowd | It says "stalled" |
 
-Among 300 routers, the first and fourth of these, with shared lookups, took the slow messages of a kill from 801 to 361, and of a narrowing from 1,617 to 1,239 (one seed each). They were not measured apart.
+Among 300 routers, the first of these, with shared lookups and two attempts at the links that were later replaced, took the slow messages of a kill from 801 to 361, and of a narrowing from 1,617 to 1,239 (one seed each). They were not measured apart.
 
 ## Where the time goes
 
@@ -83,6 +83,9 @@ Two builds at once make about a quarter more builds in such a run. What ships is
 - Avoiding stalled guards put all of a desk's tunnels on its last live one, and it drew no other (`KilledDeskTest`).
 
 Quicker probing was left out because any neighbour can cause it, and one narrowing was worse with it.
+
+As finally written, on seed 3 and with other work of the same day, the kill had 1,224 slow messages and the narrowing 3,117. Together that is about 1.4 times what the target allows.
+`LastingOverloadTest` failed once with these options, before the controller's last change to admission, and passed after it. It was not run without them at the earlier commit.
 
 ## Wrong guesses
 

@@ -56,7 +56,6 @@ public final class StreamSender implements Sender {
     /** A stalled relay still has the last copy, and may have stalled only because its line is full. */
     private static final long STALLED_BACKOFF_MILLIS = 1_000;
 
-
     /** The 45 s of promise 4, and time to make up for a miss. */
     private static final long JUST_STARTED_MILLIS = 60_000;
 
