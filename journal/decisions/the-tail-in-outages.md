@@ -87,6 +87,9 @@ Quicker probing was left out because any neighbour can cause it, and one narrowi
 As finally written, on seed 3 and with other work of the same day, the kill had 1,224 slow messages and the narrowing 3,117. Together that is about 1.4 times what the target allows.
 `LastingOverloadTest` failed once with these options, before the controller's last change to admission, and passed after it. It was not run without them at the earlier commit.
 
+The whole of `sim scenarios/outage.json --routers 100 --crypto stand-in`, on seeds 9101 to 9103, which were not tuned on, has a p99 of 1.2, 1.12 and 1.02 times the floor, and no failure. Without the options it has 1.35, 1.3, 1.15.
+The tail grows with the network, and the whole scenario was not run at a larger size or on real processes.
+
 ## Wrong guesses
 
 - **That the kill was the problem.** The narrowing makes two to three times as many messages slow.
