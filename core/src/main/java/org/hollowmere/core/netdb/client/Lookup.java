@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.client;
 
+import org.hollowmere.core.time.X;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,7 +127,10 @@ final class Lookup {
         }
     }
 
-    void stop() {
+    void onTunnelsChanged() {
+  if (tunnelRpc.hasSoundPair() && unanswered.stream().noneMatch(ask -> ask.pair.isSound())) { unanswered.clear(); timer.noLaterThan(env.now()); }
+ }
+ void stop() {
         over = true;
         timer.cancel();
     }

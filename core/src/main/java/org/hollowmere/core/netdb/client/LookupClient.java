@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.client;
 
+import org.hollowmere.core.time.X;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,12 +87,13 @@ public final class LookupClient {
     }
 
     public void onNack(long target, Nack nack) {
-        if (nack != Nack.UNREACHABLE && nack != Nack.STALLED) return;
+        if (nack != Nack.UNREACHABLE && nack != Nack.STALLED && !(X.on('l') && nack == Nack.BUSY)) return;
         tunnelRpc.onSilent(target);
         for (Pending lookup : pending.values()) lookup.search.onUnreachable(target);
     }
 
-    public void close() {
+    public void onTunnelsChanged() { for (Pending lookup : pending.values()) lookup.search.onTunnelsChanged(); }
+ public void close() {
         for (Pending lookup : List.copyOf(pending.values())) lookup.onFailed(Failure.NOT_READY);
     }
 

@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.client;
 
+import org.hollowmere.core.time.X;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +39,8 @@ public final class TunnelRpcClient {
             return (out.roundTripMillis() + in.roundTripMillis()) / 2;
         }
 
-        void suspect() {
+        boolean isSound() { return out.isInService() && in.isInService() && !out.isImpaired() && !in.isImpaired(); }
+ void suspect() {
             out.suspect();
             in.suspect();
         }
@@ -130,7 +132,8 @@ public final class TunnelRpcClient {
         return tunnels.outbound().stream().anyMatch(conflicts::rulesOut);
     }
 
-    boolean hasTunnels() {
+    boolean hasSoundPair() { return !tunnels.outbound().stream().allMatch(Tunnel::isImpaired) && !tunnels.inbound().stream().allMatch(Tunnel::isImpaired); }
+ boolean hasTunnels() {
         return !tunnels.outbound().isEmpty() && !tunnels.inbound().isEmpty();
     }
 
@@ -147,7 +150,7 @@ public final class TunnelRpcClient {
     }
 
     boolean hasFailedRecently() {
-        return tunnels.load().hasFailedRecently();
+        return tunnels.load().hasFailedRecently() && !(X.on('y') && tunnels.isUplinkBacklogged());
     }
 
     /** While all outbound tunnels have long queues, allows only a trickle of a publication's requests. */

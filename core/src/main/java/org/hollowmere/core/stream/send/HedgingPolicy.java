@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import org.hollowmere.core.time.X;
 import java.util.List;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.receive.PendingAcks;
@@ -31,14 +32,18 @@ record HedgingPolicy(
     }
 
     /** For a datagram with these fragments, which may be none. */
-    Copy copyOf(List<Slice> slices, @Nullable PeerFlow flow) {
+    Copy copyOf(boolean asks, List<Slice> slices, @Nullable PeerFlow flow) {
         if (flow != null && flow.isOverflowing() && isLoneShortMessage(slices)) return Copy.EVERYTHING;
         boolean wouldAddToQueue = env.load().isCongested()
-                || initPacer.isPeerBusy()
+                || (X.on('y') && env.tunnels().isUplinkBacklogged()) || initPacer.isPeerBusy()
                 || (flow != null && (flow.isBusy() || flow.retries.isHalfSpent()));
         if (wouldAddToQueue) return Copy.NOTHING;
         if (isShortFirstContact(slices) && env.load().hasFailedRecently()) return Copy.EVERYTHING;
-        return pendingAcks.isWantedTwice() ? Copy.ACK : Copy.NOTHING;
+        boolean isShort = slices.isEmpty() ? asks : slices.getLast().fragmentsInMessage() <= MAX_FRAGMENTS && lossDetector.awaited() < 2 * MAX_FRAGMENTS;
+ boolean room = !env.tunnels().isUplinkBacklogged();
+ if (isShort && room && ((X.on('r') && lossDetector.retrying && lossDetector.timeouts() < 3) || (X.on('h') && env.load().hasJustFailed()))) return Copy.EVERYTHING;
+ if (X.on('h') && room && env.load().hasJustFailed() && pendingAcks.dueAt() != Long.MAX_VALUE) return Copy.ACK;
+ return pendingAcks.isWantedTwice() ? Copy.ACK : Copy.NOTHING;
     }
 
     /** Beside a transfer such a message may be dropped with the transfer's excess, and its copy adds little. */

@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import org.hollowmere.core.time.X;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.schedule.PeerFlow;
@@ -35,7 +36,7 @@ public final class LookupPacer {
     public void ask(Address peer, long newerThan, boolean urgent, boolean owesLeases, Resolver.Answer answer) {
         long doubled = MIN_GAP_MILLIS << Math.min(lookupsSincePeerHeard, 8);
         long idleGap = owesLeases ? OWED_LEASES_GAP_MILLIS : IDLE_GAP_MILLIS;
-        long gap = urgent ? Math.min(doubled, RestartTimers.MAX_LOOKUP_PAUSE) : Math.min(16 * doubled, idleGap);
+        long gap = urgent ? Math.min(X.on('l') ? doubled / 4 : doubled, RestartTimers.MAX_LOOKUP_PAUSE) : Math.min(16 * doubled, idleGap);
         notBefore = lookupsSincePeerHeard == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || env.now() < notBefore) return;
         // The first lookup does not use the retry budget.

@@ -98,7 +98,8 @@ final class LossDetector {
         this.routes = routes;
     }
 
-    boolean isAwaiting() {
+    boolean retrying;
+ boolean isAwaiting() {
         return awaited > 0;
     }
 
@@ -168,7 +169,8 @@ final class LossDetector {
         }
         if (answered) {
             timeouts = 0;
-            overBudget = false;
+ retrying = false;
+ overBudget = false;
         }
         long overdue = now - (peerAsksAgain ? CROSSING_MILLIS : timeoutMillis());
         for (Sent datagram : sent) {
@@ -211,7 +213,8 @@ final class LossDetector {
     boolean giveUpOn(Predicate<Route> dead) {
         int before = awaited;
         for (Sent datagram : sent) if (datagram.awaited && dead.test(datagram.route)) lose(datagram);
-        return awaited < before;
+        retrying |= awaited < before;
+ return awaited < before;
     }
 
     /** Like {@link #giveUpOn}, but skips routes that are still delivering, as a retired tunnel does for a while. */

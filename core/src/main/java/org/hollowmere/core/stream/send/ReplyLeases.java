@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import org.hollowmere.core.time.X;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -63,7 +64,8 @@ public final class ReplyLeases {
         var candidates = new ArrayList<>(env.tunnels().inbound());
         if (candidates.size() > FEW_TUNNELS) Collections.shuffle(candidates, env.random());
         candidates.removeIf(tunnel -> tunnel.hasInnerHop(gateway));
-        var next = new ArrayList<>(candidates);
+        if (X.on('c') && !candidates.stream().allMatch(Tunnel::isFailing)) candidates.removeIf(Tunnel::isFailing);
+ var next = new ArrayList<>(candidates);
         next.removeIf(tunnel -> !offered.contains(tunnel));
         for (Tunnel.Inbound tunnel : candidates) {
             boolean wanted = next.size() < Cloves.MAX_LEASES && !next.contains(tunnel);
@@ -103,7 +105,8 @@ public final class ReplyLeases {
 
     /** The offered tunnels that have left service. */
     List<Tunnel.Inbound> gone() {
-        return offered.stream().filter(tunnel -> !tunnel.isInService()).toList();
+        boolean hasSound = X.on('c') && !env.tunnels().inbound().stream().allMatch(Tunnel::isFailing);
+ return offered.stream().filter(tunnel -> !tunnel.isInService() || (hasSound && tunnel.isFailing())).toList();
     }
 
     boolean isAllGone() {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import org.hollowmere.core.time.X;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
@@ -109,7 +110,7 @@ public final class StreamSender implements Sender {
     private boolean heardFromPeer;
     private boolean peerJustStarted;
     private boolean fragmentsStranded;
-    private boolean owesEnd;
+    private boolean owesEnd; boolean stall;
 
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
@@ -235,7 +236,7 @@ public final class StreamSender implements Sender {
         boolean news = routes.onLookedUp(drawn) && newer;
         // An idle stream's probes are so far apart that the strikes against its old route may have lapsed.
         if (news && lossDetector.timeouts() > 0 && sendBuffer.isEmpty()) routes.forgetPreferred();
-        if (outgrown || (news && lossDetector.timeouts() > 0))
+        if (outgrown || (news && (lossDetector.timeouts() > 0 || (X.on('l') && lossDetector.retrying))))
             writer.repeatHandshakeIf(lossDetector.giveUpOn(_ -> true));
     }
 
@@ -306,7 +307,7 @@ public final class StreamSender implements Sender {
                     onDeadLease(route);
                 }
                 case STALLED -> {
-                    if (!env.load().isCongested()) onDeadLease(route);
+                    stall = true; if (!env.load().isCongested()) onDeadLease(route); stall = false;
                 }
             }
         }
@@ -342,7 +343,7 @@ public final class StreamSender implements Sender {
     }
 
     private void onDeadLease(Route route) {
-        long backoff = MIN_BACKOFF_MILLIS << route.strikes(env.now());
+        long backoff = Math.max(stall && X.on('n') ? 1000 : 0, MIN_BACKOFF_MILLIS << route.strikes(env.now()));
         route.backOff(env.now(), env.random().nextLong(backoff, 2 * backoff));
         // A peer that has been silent for longer will ask again, or has gone.
         if (lossDetector.takeBackAnswer(route::equals) && probeTimer.silentMillis() < SendScheduler.NACK_MILLIS)
@@ -569,11 +570,11 @@ public final class StreamSender implements Sender {
     private void send(Route route, @Nullable Ack ack, List<Slice> slices, Need hedgeNeeds) {
         writer.repeatHandshakeIf(routes.prepare(route));
         boolean asks = end == null && (probeTimer.isDue() || !slices.isEmpty());
-        Copy copy = hedging.copyOf(slices, flow);
+        Copy copy = hedging.copyOf(asks,slices, flow);
         Route second = secondRoute(route, copy, hedgeNeeds);
         boolean duplicated = second != null && copy == Copy.EVERYTHING;
         Ask ask = null;
-        if (asks && lossDetector.timeouts() > 0) ask = Ask.AGAIN;
+        if (asks && (lossDetector.timeouts() > 0 || (X.on('r') && lossDetector.retrying) || (duplicated && slices.isEmpty()))) ask = Ask.AGAIN;
         else if (duplicated) ask = Ask.TWICE;
         else if (asks && slices.isEmpty()) ask = Ask.ONCE;
         transmit(route, ack, ask, slices);

@@ -43,7 +43,10 @@ public final class CongestionState {
         onOverdue();
     }
 
-    /** An answer has not come in time. Behind the longest queues none comes at all, so none can be measured as late. */
+    long brokeAt = Long.MIN_VALUE;
+ public void onBreak() { brokeAt = timers.now(); failedAt = brokeAt; }
+ public boolean hasJustFailed() { return timers.now() < brokeAt + 8_000; }
+ /** An answer has not come in time. Behind the longest queues none comes at all, so none can be measured as late. */
     public void onOverdue() {
         lateAnswerAt = timers.now();
     }

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.time.X;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -129,8 +130,8 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     @Override
     void onCongestion(long queueMillis, Contact hop) {
-        onQueue(queueMillis);
-        super.onCongestion(queueMillis, hop);
+        if (X.on('o') && pool.isUplinkBacklogged() && local) return;
+ onQueue(queueMillis); super.onCongestion(queueMillis, hop);
     }
 
     /** How long an acknowledgement can take by this tunnel's doing. No peer has a say in it. */
@@ -173,8 +174,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     @Override
     public void onCongested(long waitMillis) {
-        onCongestion(waitMillis, circuit.hops.getFirst());
-    }
+        local = true; onCongestion(waitMillis, circuit.hops.getFirst()); local = false; } boolean local;
 
     private void offerRoom() {
         if (!roomAwaited || !hasRoomBelow(ROOM / 2)) return;

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.time.X;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -72,7 +73,7 @@ final class TunnelHealth {
         this.tunnel = tunnel;
         this.echoTimeout = timers.timer(this::onEchoMissed);
 
-        this.stallTimeout = timers.timer(() -> tunnel.pool.onLongStall(tunnel));
+        this.stallTimeout = timers.timer(this::reviewStall);
         this.reportExpiry = timers.timer(() -> setQueueDelay(0));
         this.roundTrip = buildMillis;
     }
@@ -130,7 +131,8 @@ final class TunnelHealth {
         if (!echoTimeout.isSet()) sendEcho();
         if (stalled) return;
         setStalled(true);
-        stallTimeout.after(tunnel.circuit.link.isSuspected() ? MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS);
+        own = tunnel.circuit.link.isSuspected(); lineWorks = !own; stalledAt = timers.now();
+ stallTimeout.after(own ? X.on('b') ? 50 : MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS);
         tunnel.pool.probeAll(); // Relays often fail together, and an idle tunnel would not show it for seconds.
     }
 
@@ -162,7 +164,14 @@ final class TunnelHealth {
         setStalled(false);
     }
 
-    void close() {
+    boolean own, lineWorks; long stalledAt;
+ private void reviewStall() {
+  if (X.on('b') && own && !tunnel.circuit.link.isSuspected()) return;
+  if (lineWorks || !X.on('b')) { tunnel.pool.onLongStall(tunnel); return; }
+  lineWorks = tunnel.pool.hasAnyoneAnsweredSince(stalledAt);
+  stallTimeout.after(lineWorks ? 200 + tunnel.circuit.link.roundTripMillis() : 50);
+ }
+ void close() {
         echoTimeout.cancel();
 
         stallTimeout.cancel();

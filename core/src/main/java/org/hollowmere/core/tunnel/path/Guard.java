@@ -97,7 +97,9 @@ public final class Guard {
         return link;
     }
 
-    boolean isDown() {
+    boolean isStalled() { return link != null && link.isSuspected(); }
+
+ boolean isDown() {
         if (down && link != null && link.isAlive() && link.isProven()) {
             down = false;
             retry.cancel();

@@ -192,7 +192,12 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     }
 
     @Override
-    long sent() {
+ void onClosedByOwner() {
+ sender.withdraw();
+ }
+
+ @Override
+ long sent() {
         return sender.sent();
     }
 

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.relay;
 
+import org.hollowmere.core.time.X;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.hollowmere.core.flow.TokenBucket;
@@ -28,7 +29,7 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     final HopMemory memory;
     private final Timer expiry;
     private final TokenBucket echoes;
-    private boolean closed;
+    private boolean closed; long toldAt = Long.MIN_VALUE;
 
     Hop(Relay relay, Terms terms, int stateBytes, int maxCells) {
         this.relay = relay;
@@ -53,7 +54,10 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
                 if (terms.inbound && echoes.take()) onEcho();
             }
             case TunnelFrame.NOTICE -> onStalledInward();
-            case TunnelFrame.CLOSE -> close();
+            case TunnelFrame.CLOSE -> {
+ onClosedByOwner();
+ close();
+ }
             default -> throw new Malformed("not an outward frame");
         }
     }
@@ -78,6 +82,8 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
      * to the gateway.
      */
     void onStalledInward() {}
+
+ void onClosedByOwner() {}
 
     /** How many cells or datagrams it has given to a link. */
     abstract long sent();
@@ -109,7 +115,8 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     /** Reports to the owner that this tunnel's cells have a standing queue here. */
     public final void onCongested(long waitMillis) {
-        tell(Notice.congested(waitMillis));
+        if (X.on('q') && relay.isShedding() && relay.timers().now() < toldAt + 1500) return; toldAt = relay.timers().now();
+ tell(Notice.congested(waitMillis));
     }
 
     final void checkLedger() {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.relay;
 
+import org.hollowmere.core.time.X;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -47,7 +48,7 @@ final class LoadShedder {
         long now = timers.now();
         if (now < judgeAt || !backlogged.getAsBoolean()) return false;
         judgeAt = now + CoDel.INTERVAL_MILLIS;
-        if ((long) FAR_WIDER * capacityKbit.getAsInt() > medianKbit()) return false;
+        if ((long) FAR_WIDER * capacityKbit.getAsInt() > Math.min(medianKbit(), X.on('F') ? 8000 : 1e9)) return false;
         shedUntil = now + SHED_FOR_MILLIS;
         if (now < askAt) return false;
         askAt = now + ASK_EVERY_MILLIS;

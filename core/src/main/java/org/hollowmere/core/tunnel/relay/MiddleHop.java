@@ -168,7 +168,12 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     @Override
-    long sent() {
+ void onClosedByOwner() {
+ sender.withdraw();
+ }
+
+ @Override
+ long sent() {
         return sender.sent();
     }
 

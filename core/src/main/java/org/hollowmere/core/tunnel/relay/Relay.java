@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.relay;
 
+import org.hollowmere.core.time.X;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -142,7 +143,7 @@ public final class Relay {
     public void shedIfOverloaded() {
         if (!shedder.shouldAskToLeave()) return;
         askToLeave();
-        links.favourOwnTunnelsUntil(shedder.sheddingUntil());
+        if (X.on('v')) timers().after(1500, () -> links.favourOwnTunnelsUntil(shedder.sheddingUntil())); else links.favourOwnTunnelsUntil(shedder.sheddingUntil());
     }
 
     public void reportLag(long millis) {
@@ -279,6 +280,7 @@ public final class Relay {
     }
 
     private boolean hasStandingQueue() {
+ if (X.on('z') && links.busyMillis() > 0 && admission.isOverbooked()) return true;
         return links.busyMillis() > CoDel.INTERVAL_MILLIS
                 && links.queueDelayMillis(Link.Priority.BEST_EFFORT) > 2 * CoDel.TARGET_MILLIS;
     }

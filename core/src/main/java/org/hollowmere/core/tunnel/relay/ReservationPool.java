@@ -95,7 +95,12 @@ final class ReservationPool {
         return (int) Math.ceil(total.kbit / RateClass.RESERVABLE_SHARE);
     }
 
-    double reservedShare() {
+    /** Whether the line has narrowed to less than what is reserved. */
+ boolean isOverbooked() {
+ return total.kbit > capacityKbit.getAsInt();
+ }
+
+ double reservedShare() {
         return Math.max(
                 total.kbit / Math.max(1, Math.max(total.kbit, reservableKbit())),
                 (double) total.bytes / Math.max(1, reservableBytes));

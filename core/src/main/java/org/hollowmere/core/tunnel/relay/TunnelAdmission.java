@@ -141,7 +141,11 @@ public final class TunnelAdmission {
         return admitted.neededKbit();
     }
 
-    double reservedShare() {
+    boolean isOverbooked() {
+ return admitted.isOverbooked();
+ }
+
+ double reservedShare() {
         return admitted.reservedShare();
     }
 }
