@@ -128,18 +128,25 @@ class PlaceRenewalTest {
     }
 
     /** Bob answers on every stream of the flood, and must keep the routes that those answers have taken. */
-    @Test
-    @ExpectedToFail("journal/bugs/answered-flood-ends-transfers.md")
-    void norIfTheFloodHasMessagesUnderWayToo() throws Refused {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5_000, 50_000, Message.MAX_DATA})
+    void norIfTheFloodHasMessagesUnderWayToo(int bytes) throws Refused {
         converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
-        bob.app().send(bob.app().accepted.getFirst(), Message.MAX_DATA);
+        Letter answer = bob.app().send(bob.app().accepted.getFirst(), bytes);
         bob.mute = true;
         answerTheFlood();
-        for (Member member : flood) member.name.askAtNewLease(member.session);
-        world.run(100);
+        int open = bob.streams().count();
+        for (int route = 0; route < 5; route++, world.run(100))
+            for (Member member : flood) member.name.askAtNewLease(member.session);
 
         assertThat(bob.app().closedFor(bob.app().accepted.getFirst())).isNull();
+        assertThat(bob.streams().count()).as("the flood has passed the bound").isLessThan(open);
+        assertThat(bob.memory.open.held()).isLessThanOrEqualTo(bob.memory.open.groupLimit());
+        bob.mute = false;
+        world.run(Stream.OUTCOME_WITHIN_MILLIS);
+        assertThat(answer.delivered).isTrue();
+        assertThat(bob.memory.sending.held()).isZero();
     }
 
     @Test

@@ -152,6 +152,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         admission.onAccepted(message.data().length);
         place.onUsed();
         long seq = sendBuffer.add(message);
+        if (streamSender != null && place.isSold()) reserveGrowth(streamSender);
         countBacklog();
         return seq;
     }
@@ -373,9 +374,23 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
                 new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline()));
     }
 
+    /**
+     * A stream with a message under way cannot be shrunk, so growth that its place has no room for could end it. The memory
+     * for messages therefore holds that growth in advance: it can make a message wait, which a place cannot.
+     */
+    private void reserveGrowth(StreamSender sender) {
+        sendBuffer.reserve(place.excess(weight()) + sender.weightToCome());
+        weigh();
+    }
+
     private void weigh() {
         if (forgotten) return;
-        place.weigh(LEAST_WEIGHT + sendBuffer.weight() + (streamSender == null ? 0 : streamSender.weight()));
+        int weight = weight();
+        place.weigh(weight - Math.min(sendBuffer.reserved(), place.excess(weight)));
+    }
+
+    private int weight() {
+        return LEAST_WEIGHT + sendBuffer.weight() + (streamSender == null ? 0 : streamSender.weight());
     }
 
     private boolean onCloves(StreamSender sender, int counter, Cloves cloves) throws Malformed {

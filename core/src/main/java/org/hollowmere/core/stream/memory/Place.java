@@ -60,12 +60,22 @@ public final class Place {
 
     /** The weight that it has gained without paying. */
     long overdraft() {
-        return Math.max(0, needed - granted);
+        return excess(needed);
+    }
+
+    /** How much of such a weight it has not paid for. */
+    public int excess(int weight) {
+        return Math.max(0, weight - granted);
     }
 
     /** Whether shrinking its stream would free anything: room that is paid for stays taken. */
     public boolean isReclaimable() {
         return overdraft() > 0 || !places.areSold();
+    }
+
+    /** Whether growth must now be paid for. */
+    public boolean isSold() {
+        return places.areSold();
     }
 
     public StreamPlaces places() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteSelector {
     private static final int MAX_LEASES = 2 * Cloves.MAX_LEASES;
-    private static final int MAX_USED = 24;
+    static final int MAX_USED = 24;
 
     // Costs. A route also costs the indexes of its tunnel and its lease, which are listed fastest first.
     private static final int SHARES_WITH_HEDGE = 400;

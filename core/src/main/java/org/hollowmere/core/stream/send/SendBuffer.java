@@ -132,6 +132,7 @@ public final class SendBuffer {
     private int unsentBytes;
     private int inTransitBytes;
     private int mostSlots;
+    private int reserved;
 
     public SendBuffer(
             StreamEnvironment env,
@@ -231,6 +232,16 @@ public final class SendBuffer {
         hold(entry, MemoryBudget.costOf(entry.size));
         mostSlots = Math.max(mostSlots, waiting.size() + bytes / Fragment.MAX_BYTES);
         return entry.seq;
+    }
+
+    /** Holds at least so much more of the budget, for the stream's own state, until no message is left. */
+    public void reserve(int weight) {
+        assert !isEmpty();
+        setReserved(Math.max(reserved, weight));
+    }
+
+    public int reserved() {
+        return reserved;
     }
 
     /** When the oldest message without an outcome was accepted; now, if there is none. */
@@ -388,6 +399,7 @@ public final class SendBuffer {
         entry.message = null;
         entry.frame = null;
         hold(entry, -MemoryBudget.costOf(entry.size));
+        if (isEmpty() && reserved > 0) setReserved(0);
         return entry;
     }
 
@@ -406,6 +418,16 @@ public final class SendBuffer {
         } else {
             memory.add(more);
         }
-        holding.set(bytes - borrowedBytes);
+        updateHolding();
+    }
+
+    private void setReserved(int weight) {
+        memory.add(weight - reserved);
+        reserved = weight;
+        updateHolding();
+    }
+
+    private void updateHolding() {
+        holding.set(bytes - borrowedBytes + reserved);
     }
 }

@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import org.hollowmere.core.stream.wire.Fragment;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
@@ -151,6 +152,12 @@ public final class StreamSender implements Sender {
     /** The memory of its routes and records. Records beyond a few are in proportion to messages, and count with those. */
     public int weight() {
         return ROUTE_WEIGHT * routes.count() + RECORD_WEIGHT * lossDetector.spareEntries();
+    }
+
+    /** What it would gain in weight if each fragment under way took a new route, and one of them another. */
+    public int weightToCome() {
+        int routesToCome = Math.min(Fragment.count(sendBuffer.bytes()) + 1, RouteSelector.MAX_USED);
+        return routesToCome * (2 * ROUTE_WEIGHT + RECORD_WEIGHT);
     }
 
     /** Whether it could send fragments now, if our own tunnels had room. */
