@@ -1,11 +1,11 @@
 # A restart among overloaded relays can take over 45 s
 
     Findings: K1
-    Status: open
-    Test: OverloadedRestartTest, OverloadDetectorTest, SlowStartTest, LookupQueueTest, StreamAdmissionTest, ReportedQueuesTest
+    Status: fixed
+    Test: OverloadedRestartTest, StreamAdmissionTest
 
 Promise 4 can be missed when the only relays left are narrow and overloaded. A restarted destination was at first reached after up to 65 s in simulation, and after 110 s or more with 400 kbit/s lines.
-[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, and [is merged](#the-fourth-attempt-is-merged). The usual time is now about 35 s, but one draw in four still misses, and a few take 100 s or are never reached.
+[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, and [is merged](#the-fourth-attempt-is-merged). The usual time was then about 35 s, and one draw in four still missed. [The fifth](#the-fifth-attempt) cured it.
 
 **How it shows.** `sim --explore --seed 7001679`, with `warmup_s` from 50 to 58: 3 of 9 runs missed at first. The test uses the same plan with narrower lines and a longer surge, where nearly all missed.
 The plan as it was drawn is not among the regressions, since it would fail them by chance.
@@ -191,3 +191,38 @@ But the detector could be cut off from tunnels and lookups, which turns the whol
 
 **The second reading of `OverloadedRestartTest`.** It is as strict: the plan and the assertion are the same, and the sixty draws include the nine. Its first draw missed, after 45.6 s, which ended the test in 9 s.
 At one miss in four it takes four draws on average, more than twenty after one change in 300, and passes by chance after one in thirty million. As an expected failure, it would not notice if restarts became slow again.
+
+## The fifth attempt
+
+All simulated, on [the one controller](../decisions/one-controller.md). Every datagram that an owner sent was counted, from 12 to 42 s after the restart. The thirteen routers sent 70 cells a second, and 49 arrived.
+A quarter were lookups, a tenth were requests for lists of relays, and all but one new stream in fifty had started in a turn that is meant for a retried peer: in a surge, every popular peer looks like one.
+
+**The cause.** Each lane of a tunnel could always send the whole reservation, and a session init of three datagrams counted as one. With ACKs and publications on top, the least that senders could be held to was more than the relays carried,
+so the queues never drained, whatever was reported. And a relay that sheds load was left out of the judgement of congestion, on the assumption that there is room elsewhere. Here four of eight shed, so senders went on hedging, and gave each new tunnel a full window.
+
+**The cure** makes the least rates fit, and then lets the one stream that promise 4 is about pass the others. Each row adds to the one above. The draws vary by about 6 s, so only large differences mean anything.
+
+| | draws | median, s | slowest, s | miss |
+| --- | --- | --- | --- | --- |
+| the controller as it was | 30 | 33 | 62 | 4 |
+| stricter admission | 36 | 35 | 68 | 8 |
+| a turn's lookups and first message pass the windows; shedding relays count; no lists of relays are fetched among queues | 24 | 29 | 58 | 3 |
+| **least rates of a quarter**, and lookups give way to conversations | 20 | 27 | 40 | 0 |
+| a lane for restarts in place of passing the windows, and no hedged copy | 20 | 31 | 36 | 0 |
+| a session init counts with all its bytes; first answers go on two routes; shedding relays count only while builds are refused | 24 | 26 | 50 | 1 |
+| **a turn's lookup asks one floodfill at a time, and not two** | 60 | 24 | 34 | 0 |
+| the same, after other changes to the router had shuffled the draws | 60 | 20 | 48 | 1 |
+| every stream to a retried peer is urgent, and not only one that had a turn. In the miss, an earlier probe starved in the ordinary window, and its presence put off the turns | 60 | 23 | 36 | 0 |
+
+| what was tried and dropped | draws | median, s | slowest, s | miss |
+| --- | --- | --- | --- | --- |
+| low least rates alone, on the second row: the probe then waits as long as all others | 30 | 35 | 70 | 7 |
+| the fifth row, with shedding relays left out again | 24 | 35 | 54 | 2 |
+| the fifth row, without a burst of four reserved cells at relays, and without keeping inbound tunnels among queues. Both had been in rows three to five, and **were dropped** | 20 | 28 | 38 | 0 |
+| a turn's stream looks up at its first timeout | 24 | 32 | 47 | 2 |
+| turns only as often as the rate can carry all of them, up to 24 s apart | 24 | 32 | 61 | 8 |
+
+**Wrong guesses.** That turns had to become rarer: the load hardly fell, and the prober lost its second and third tries. That more lookups would find the peer sooner: each answer is two or three cells on a tunnel that is already full.
+That dead addresses were the waste, so that denials should be kept between lookups: lookups without a turn were a tenth of all requests by then, so it was not built.
+
+**It is a margin, and not a bound.** The sum of timers still bounds no queue.

@@ -33,3 +33,6 @@ The old limiters held a destination back on reports alone, and these tests gave 
 | `CongestionTest.aPeerIsStillLookedUp…` | Empties the peer's budget | It has moved |
 | `PlaceRenewalTest`, `PlantedFaultsTest`, `LayeringTest`, `StubTunnels` | Names and packages | The same |
 | `CrowdTest.aFloodThatHoldsTheShareLowBarsNoSenderWhoPays` | The destination's line is 400 kbit/s, and not 1,000. The flood, the senders and both assertions are the same | Its premise is that the answers do not fit the line. Traced: 1,000 kbit/s carries all of them, up to 800 a second, so their queue drains every few seconds and the share rightly stays full. With 400 it falls to its least, and every sender is still served |
+| `PlaceRenewalTest.norIfTheFloodHasMessagesUnderWayToo` | No longer expected to fail. Four sizes of answer, the old one among them, and five new leases for each stream of the flood, not one. It also requires that the flood passes the bound, the answer arrives and the memory is freed | Stricter |
+| `OverloadedRestartTest` | No longer expected to fail. Each of the same sixty draws is a case of its own, and must have a restart | Stricter |
+| `CongestionWindowTest` | Its terms name the longest pause, of the same 5 s | That was a constant. **A tunnel's windows no longer have it**, only their least rate |

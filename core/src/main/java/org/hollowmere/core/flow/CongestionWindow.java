@@ -38,9 +38,6 @@ public final class CongestionWindow {
     /** Soon after a report, the growth in each round trip, as a share of the window (Scalable TCP). Later it doubles. */
     private static final double GROWTH = 0.2;
 
-    /** Whatever the window, something may be sent this often. It is the longest wait for a resend. */
-    private static final long MAX_PAUSE_MILLIS = 5_000;
-
     /** Until a round trip has been measured. */
     private static final int USUAL_ROUND_TRIP_MILLIS = 800;
 
@@ -56,16 +53,24 @@ public final class CongestionWindow {
      * @param allowance the bytes that it may keep in a queue of one second. In one half as long it may keep four times as many
      * @param recoveryMillis the time in which it doubles without being used or reported, up to its first size
      * @param leastPerSecond the bytes that may be sent whatever is reported
+     * @param longestPauseMillis something may be sent this often, however much the last was
      * @param wide whether it ignores short queues, and recovers within a round trip
      */
-    public record Terms(int firstSize, int allowance, long recoveryMillis, double leastPerSecond, boolean wide) {
-        public Terms(int firstSize, int allowance, long recoveryMillis, double leastPerSecond) {
-            this(firstSize, allowance, recoveryMillis, leastPerSecond, false);
+    public record Terms(
+            int firstSize,
+            int allowance,
+            long recoveryMillis,
+            double leastPerSecond,
+            long longestPauseMillis,
+            boolean wide) {
+        public Terms(
+                int firstSize, int allowance, long recoveryMillis, double leastPerSecond, long longestPauseMillis) {
+            this(firstSize, allowance, recoveryMillis, leastPerSecond, longestPauseMillis, false);
         }
 
         /** The same for a path whose relays all have wide lines. */
         public Terms widened() {
-            return new Terms(WIDE_FIRST_SIZE, allowance, recoveryMillis, leastPerSecond, true);
+            return new Terms(WIDE_FIRST_SIZE, allowance, recoveryMillis, leastPerSecond, longestPauseMillis, true);
         }
     }
 
@@ -226,7 +231,8 @@ public final class CongestionWindow {
         recover();
         long at = isPaced() ? sentAt + (long) (roundTripMillis() * lastSent / size) : Long.MIN_VALUE;
         if (inFlight >= size) at = Math.max(at, oldestFirst.element().sentAt + patienceMillis.getAsLong());
-        return Math.min(at, sentAt + Math.min((long) (1000 * lastSent / terms.leastPerSecond), MAX_PAUSE_MILLIS));
+        return Math.min(
+                at, sentAt + Math.min((long) (1000 * lastSent / terms.leastPerSecond), terms.longestPauseMillis));
     }
 
     private boolean isPaced() {

@@ -21,6 +21,11 @@ public interface Resolver {
     interface Answer {
         void onFound(LeaseSet leaseSet);
 
+        /** Whether the application keeps asking for this peer, so that promise 4 waits for the answer. */
+        default boolean isUrgent() {
+            return false;
+        }
+
         /** NOT_FOUND means that a quorum of replicas said so. TIMEOUT and NOT_READY are inconclusive. */
         void onFailed(Reason reason);
 

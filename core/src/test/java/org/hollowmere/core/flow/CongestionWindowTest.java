@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class CongestionWindowTest {
     private static final int DATAGRAM = 1_000;
     private static final long IDLE_MILLIS = 400;
-    private static final CongestionWindow.Terms TERMS = new CongestionWindow.Terms(128 * DATAGRAM, 700, 1_500, 100);
+    private static final CongestionWindow.Terms TERMS =
+            new CongestionWindow.Terms(128 * DATAGRAM, 700, 1_500, 100, 5_000);
 
     private final Timers timers = new Timers(0);
     private final List<CongestionWindow> windows = new ArrayList<>();

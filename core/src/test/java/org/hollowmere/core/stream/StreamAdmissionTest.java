@@ -179,6 +179,36 @@ class StreamAdmissionTest {
         assertThat(ordinary).allMatch(Stream::hasRoom);
     }
 
+    @Test
+    void whatIsAcceptedAmongQueuesStillArrivesWhenTheRateFallsToAQuarter() {
+        for (int i = 0; i < 60; i++) underWay.add(connect(world.destination().address));
+        underWay.forEach(stream -> alice.app().send(stream, 100));
+        world.run(3_000);
+
+        for (int second = 0; second < 100; second++, runReporting(1)) {
+            alice.uplinkDatagrams = second < 40 ? 4 : 1;
+            for (Stream stream : underWay.subList(second % 15 * 4, second % 15 * 4 + 4))
+                alice.turn(() -> alice.app().trySend(stream, 1_700));
+        }
+
+        assertThat(world.ledger.letters).hasSizeGreaterThan(60 + 80).allMatch(letter -> letter.reason == null);
+    }
+
+    @Test
+    void amongQueuesConversationsThatPauseKeepNewOnesWaitingUntilTheyClose() {
+        world.run(QUIET_MILLIS);
+        for (int i = 0; i < 30; i++) underWay.add(connect(world.destination().address));
+        underWay.forEach(stream -> alice.app().send(stream, 100));
+        for (int round = 0; round < 10; round++, runReporting(5)) underWay.forEach(this::sendsNow);
+        Stream next = connect(bob.address);
+        assertThat(world.ledger.letters).allMatch(letter -> letter.delivered);
+        assertThat(next.hasRoom()).isFalse();
+
+        alice.turn(() -> underWay.forEach(Stream::close));
+
+        assertThat(next.hasRoom()).isTrue();
+    }
+
     private void congest() {
         world.run(QUIET_MILLIS);
         congest(20);

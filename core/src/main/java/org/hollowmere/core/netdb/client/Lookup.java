@@ -64,6 +64,9 @@ final class Lookup {
         /** Whether a caller is waiting that has neither a lease set nor a recent negative result for the address. */
         boolean isFirstContact();
 
+        /** Whether it may send a request in each round, whatever the windows say. */
+        boolean isUrgent();
+
         /** Completes the lookup with a record already received. False if there is no usable one. */
         boolean completeWithKnownRecord();
 
@@ -137,6 +140,7 @@ final class Lookup {
             tunnelRpc.onSilent(ask.floodfill.id().revealPrefix());
         }
         unanswered.clear();
+
         boolean crowded = tunnelRpc.isCrowded();
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
         if (asks == 0 && !crowded && tunnelRpc.hasFailedRecently() && hasCacheNodes() && listener.isFirstContact()) {
@@ -144,7 +148,7 @@ final class Lookup {
             count += hedges;
         }
         long timeout = 0;
-        for (int i = 0; i < count && (rounds > 0 ? tunnelRpc.mayRetry() : tunnelRpc.mayLookUp()); i++) {
+        for (int i = 0; i < count && mayAsk(i == 0); i++) {
             // Under overload many lookups of a popular key get this far, so half of the requests still go to cache
             // nodes.
             boolean throughCacheNode = hasCacheNodes() && (rounds < ROUNDS_THROUGH_CACHE_NODES || i % 2 == 1);
@@ -153,6 +157,11 @@ final class Lookup {
         if (timeout > 0) rounds++;
         timer.after(timeout > 0 ? timeout : RETRY_MILLIS);
         timer.noLaterThan(deniedAt());
+    }
+
+    private boolean mayAsk(boolean firstOfRound) {
+        if (firstOfRound && listener.isUrgent()) return true;
+        return rounds > 0 ? tunnelRpc.mayRetry() : tunnelRpc.mayLookUp();
     }
 
     /** Sends one request. Returns how long to wait for the reply, or 0 if nothing could be sent. */

@@ -36,6 +36,11 @@ public final class LookupClient {
         void onFound(LeaseSet leaseSet);
 
         void onFailed(Failure failure);
+
+        /** Whether the lookup passes those that wait for a congestion window. */
+        default boolean isUrgent() {
+            return false;
+        }
     }
 
     private static final int MAX_AT_ONCE = 512;
@@ -192,6 +197,11 @@ public final class LookupClient {
             boolean lapsed = isRefresh() || negativeCache.get(address) == Failure.LAPSED;
             if (lapsed) fail(Failure.LAPSED);
             return lapsed;
+        }
+
+        @Override
+        public boolean isUrgent() {
+            return waiters.stream().anyMatch(waiter -> waiter.listener.isUrgent());
         }
 
         @Override

@@ -194,6 +194,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     public void close() {
         setAwaitingReceipts(true);
         closing = true;
+        admission.onLastMessage();
         wake();
     }
 
@@ -291,6 +292,11 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     @Override
     public boolean hadTurn() {
         return admission.hadTurn();
+    }
+
+    @Override
+    public boolean isUrgent() {
+        return !sendBuffer.isEmpty() && admission.isRetried();
     }
 
     @Override

@@ -1,8 +1,12 @@
 package org.hollowmere.core.stream.schedule;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.stream.Bottleneck;
@@ -22,22 +26,22 @@ public final class Admission {
     /** About what a session init and its reply leases add to a first message. */
     public static final int OPENING_BYTES = 2_000;
 
-    /** Those and a short message. */
-    private static final int NEW_STREAM_BYTES = 3_000;
+    /** The longest queue that a message joins while queues are reported. It is well in time if the rate falls to a quarter. */
+    private static final long WAIT_MILLIS = 7_500;
 
-    /** The longest queue that a short message joins, while relays hold the tunnels back. Their rate may halve at any time. */
-    private static final long WAIT_MILLIS = 15_000;
-
-    /** The same, if it is only our own line, whose rate is steadier. */
+    /** The same while none is, and the rate is steady. */
     private static final long WAIT_FOR_LINE_MILLIS = 25_000;
 
     /** Full gateways may be shared with a crowd, so a stream should have no queue for them. It is under half of a round trip. */
     private static final long WAIT_FOR_PEER_MILLIS = 300;
 
-    /** A conversation pauses, so a new one in a surge must find room beside all that was accepted in about this time. */
-    private static final long LOAD_SPAN_MILLIS = 8_000;
+    /** The bytes that are set aside for a conversation: a datagram every three seconds, and as much again to spare. */
+    private static final int CONVERSATION_PER_SECOND = 650;
 
-    /** A queue this long keeps tunnels or gateways busy, so a transfer, a peer or a surge needs no longer one. */
+    /** A conversation may pause for so long, and still be going on. */
+    private static final long PAUSE_MILLIS = 8_000;
+
+    /** A queue this long keeps tunnels or gateways busy, so a transfer or a peer needs no longer one. */
     private static final long AHEAD_MILLIS = 2_000;
 
     /** Of a transfer's time, since the rate may be at a peak, and some fragments are sent twice. */
@@ -56,7 +60,7 @@ public final class Admission {
     /** One stream's dealings with admission. */
     public final class Account {
         private final Address peer;
-        private final boolean inSurge;
+
         private final Runnable offerRoom;
         private final Runnable refuse;
         private Lane lane = Lane.CONVERSATIONS;
@@ -64,14 +68,14 @@ public final class Admission {
         private int unsent;
         private boolean started;
         private boolean hadTurn;
+        private boolean mayGoOn = true;
 
         /** Since when a short message has waited. A long one is never refused here, since a shorter may follow it. */
         private long waitingSince = Timers.NEVER;
 
         private boolean askedAgain;
 
-        private Account(Address peer, boolean started, boolean inSurge, Runnable offerRoom, Runnable refuse) {
-            this.inSurge = inSurge;
+        private Account(Address peer, boolean started, Runnable offerRoom, Runnable refuse) {
             this.peer = peer;
             this.started = started;
             this.offerRoom = offerRoom;
@@ -99,23 +103,26 @@ public final class Admission {
         }
 
         public void onAccepted(int messageBytes) {
-            if (laneOf(messageBytes, unsent, messageBytes) == Lane.CONVERSATIONS) {
-                int bytes = messageBytes + (started ? 0 : OPENING_BYTES);
-                RateMeter ofPeer =
-                        Objects.requireNonNullElseGet(loadByPeer.get(peer), () -> new RateMeter(LOAD_SPAN_MILLIS));
-                ofPeer.add(bytes, timers.now());
-                loadByPeer.put(peer, ofPeer);
-                load.add(bytes, timers.now());
-            }
             if (isPage(messageBytes)) pages.add(messageBytes, timers.now());
             if (!started) hadTurn = starvation.onStarted(peer);
             if (!started && !hadTurn) startedAt = timers.now();
             started = true;
         }
 
+        /** No more messages will follow. */
+        public void onLastMessage() {
+            mayGoOn = false;
+            if (equals(talking.get(peer))) talking.remove(peer);
+        }
+
         /** Whether it began in a turn that the {@link StarvationGuard} gave its peer. */
         public boolean hadTurn() {
             return hadTurn;
+        }
+
+        /** Whether the application keeps asking for its peer. */
+        public boolean isRetried() {
+            return hadTurn || starvation.isRetried(peer);
         }
 
         /** The lane of the stream's next fragment, which is of a message of that size. */
@@ -126,17 +133,20 @@ public final class Admission {
         /** The stream now has so much to send, and goes on with a message of that size. */
         public void update(int messageBytes, int unsentBytes, Backlog.Part next) {
             if (conversations.inTransit() == 0) arrivedAt = timers.now();
+            boolean moved = next.inTransit() != part.inTransit();
             backlog(lane).remove(peer, part);
             unsent = unsentBytes;
             // What is all in flight stays in the lane that it went by.
             if (unsent > 0) lane = laneFor(messageBytes);
             part = next;
             backlog(lane).add(peer, part);
+            if (moved && mayGoOn && lane == Lane.CONVERSATIONS) talking.put(peer, this);
         }
 
         public void close() {
             update(0, 0, new Backlog.Part(0, 0, 0));
             waiting.remove(this);
+            onLastMessage();
         }
 
         private @Nullable Bottleneck obstacleToConversation(int messageBytes) {
@@ -147,43 +157,44 @@ public final class Admission {
             if (!fits(forPeer, toPeer, AHEAD_MILLIS) || !fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)) {
                 return Bottleneck.PEER;
             }
-            if (!fitsOwnTunnels(forPeer, beyondATurn)) return scheduler.ownBottleneck();
-            return started || mayStart(forPeer) ? null : Bottleneck.RELAYS;
+            return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
         }
 
         private boolean fitsOwnTunnels(int forPeer, int beyondATurn) {
+            long deadline = timers.now() + MessageFrame.HAND_OVER_WITHIN_MILLIS;
             // Its turns may be far apart, whatever the rate of all.
-            long queuedMillis = timers.now() + MessageFrame.HAND_OVER_WITHIN_MILLIS - part.deadline();
-            if (part.queued() > 0 && queuedMillis > AHEAD_MILLIS / 2) return false;
-            double ahead = fairlyAhead(
-                            (double) conversations.queued(),
-                            conversations.peersQueued(),
-                            forPeer + SendScheduler.QUANTUM)
-                    + beyondATurn / 2.0;
+            if (part.queued() > 0 && deadline - part.deadline() > AHEAD_MILLIS / 2) return false;
             double rate = scheduler.bytesPerSecond(Lane.CONVERSATIONS);
-            if (ahead == 0 || fits(ahead, rate, !started && inSurge ? AHEAD_MILLIS : WAIT_MILLIS)) return true;
-            return scheduler.ownBottleneck() == Bottleneck.LINE && fits(ahead, rate, WAIT_FOR_LINE_MILLIS);
+            // Peers take turns, so each sends at most as much before this one's is out as this one has to.
+            double ahead = Math.min(
+                    (double) conversations.queued(),
+                    conversations.peersQueued() * (double) (forPeer + SendScheduler.QUANTUM));
+            if (rate == 0 && ahead + beyondATurn == 0) return true;
+            if (!scheduler.areQueuesReported()) return fits(ahead + beyondATurn / 2.0, rate, WAIT_FOR_LINE_MILLIS);
+            return fits(ahead, scheduler.measuredPerSecond(Lane.CONVERSATIONS), WAIT_MILLIS)
+                    && fitsBefore(
+                            conversations.firstDeadline(deadline) - WAIT_MILLIS,
+                            conversations.queued() + beyondATurn,
+                            0,
+                            rate)
+                    && (started || mayStart(rate));
         }
 
-        /** A new stream is the start of a conversation, whose later messages will need room too. */
-        private boolean mayStart(int forPeer) {
-            if (isSilent() && timers.now() < startedAt + LOAD_SPAN_MILLIS) return false;
-            if (!inSurge) return true;
-            RateMeter ofPeer = loadByPeer.get(peer);
-            double taken = fairlyAhead(
-                    Math.max((double) conversations.inTransit(), load.recentTotal(timers.now())),
-                    Math.max(loadByPeer.size(), conversations.peersInTransit()),
-                    Math.max(forPeer, ofPeer == null ? 0 : ofPeer.recentTotal(timers.now())) + NEW_STREAM_BYTES);
-            return taken == 0 || fits(taken, scheduler.allowedPerSecond(Lane.CONVERSATIONS), LOAD_SPAN_MILLIS);
+        /** A new stream is the start of a conversation, and those that are going on come first (call admission control). */
+        private boolean mayStart(double bytesPerSecond) {
+            if (isSilent() && timers.now() < startedAt + PAUSE_MILLIS) return false;
+            int others = talking.size() - (talking.has(peer) ? 1 : 0);
+            return others * CONVERSATION_PER_SECOND < bytesPerSecond;
         }
 
-        /** All transfers must be sent before the first of their deadlines, so that none is late for sharing its rate. */
         private @Nullable Bottleneck obstacleToTransfer(int messageBytes) {
             long deadline = timers.now() + MessageFrame.HAND_OVER_WITHIN_MILLIS;
-            if (!fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, scheduler.bytesPerSecondTo(peer)))
-                return Bottleneck.PEER;
+            double toPeer = scheduler.bytesPerSecondTo(peer);
+            if (!fits(unsent, toPeer, AHEAD_MILLIS)
+                    || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
             double rate = scheduler.bytesPerSecond(Lane.TRANSFERS);
-            return fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, rate)
+            return fits(unsent, rate, AHEAD_MILLIS)
+                            && fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, rate)
                     ? null
                     : scheduler.ownBottleneck();
         }
@@ -191,8 +202,7 @@ public final class Admission {
         /** What is queued counts twice. That keeps a full queue far from its deadline, and leaves a lone message all of its time. */
         private boolean fitsBefore(long deadline, long queued, int messageBytes, double bytesPerSecond) {
             long left = Math.max(AHEAD_MILLIS, deadline - SPARE_MILLIS - timers.now());
-            return fits(unsent, bytesPerSecond, AHEAD_MILLIS)
-                    && fits(2.0 * queued + messageBytes, bytesPerSecond, left);
+            return fits(2.0 * queued + messageBytes, bytesPerSecond, left);
         }
     }
 
@@ -202,10 +212,11 @@ public final class Admission {
     private final Timer review;
     private final Backlog conversations = new Backlog();
     private final Backlog transfers = new Backlog();
-    private final SurgeDetector surges;
-    private final RateMeter load = new RateMeter(LOAD_SPAN_MILLIS);
+
+    /** The peers with which a conversation is going on, and the stream that spoke last. */
+    private final ExpiringMap<Address, Account> talking;
+
     private final RateMeter pages = new RateMeter(TRANSFER_SPAN_MILLIS);
-    private final ExpiringMap<Address, RateMeter> loadByPeer;
     private final LinkedHashSet<Account> waiting = new LinkedHashSet<>(2);
 
     private long startedAt = Long.MIN_VALUE;
@@ -216,9 +227,8 @@ public final class Admission {
     public Admission(Timers timers, SendScheduler scheduler) {
         this.timers = timers;
         this.scheduler = scheduler;
-        this.surges = new SurgeDetector(timers, LOAD_SPAN_MILLIS);
         this.starvation = new StarvationGuard(timers);
-        this.loadByPeer = new ExpiringMap<>(timers, LOAD_SPAN_MILLIS, SendScheduler.MAX_PEERS);
+        this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
     }
 
@@ -230,8 +240,8 @@ public final class Admission {
      * @param refuse ends a new stream that has waited too long
      */
     public Account open(Address peer, boolean accepted, Runnable offerRoom, Runnable refuse) {
-        boolean inSurge = !accepted && surges.onRequested(starvation.onRequested(peer));
-        return new Account(peer, accepted, inSurge, offerRoom, refuse);
+        if (!accepted) starvation.onRequested(peer);
+        return new Account(peer, accepted, offerRoom, refuse);
     }
 
     /** A peer has acknowledged a fragment. */
@@ -248,16 +258,9 @@ public final class Admission {
         return waiting.size();
     }
 
-    /** Peers take turns, so each sends at most as much before this one's is out as this one has to. */
-    private static double fairlyAhead(double total, int peers, double own) {
-        return Math.min(total, peers * own);
-    }
-
     /** Whether nothing gets through the queues, so that there is no rate to measure. One or two peers may be dead. */
     private boolean isSilent() {
-        return timers.now() > arrivedAt + LOAD_SPAN_MILLIS
-                && conversations.peersInTransit() > 2
-                && scheduler.ownBottleneck() == Bottleneck.RELAYS;
+        return timers.now() > arrivedAt + PAUSE_MILLIS && conversations.peersInTransit() > 2;
     }
 
     private static boolean fits(double bytes, double bytesPerSecond, long millis) {
@@ -279,11 +282,17 @@ public final class Admission {
         return lane == Lane.TRANSFERS ? transfers : conversations;
     }
 
-    /** A burst is served in order, and a queue that does not drain newest first (adaptive LIFO). */
+    /**
+     * A burst is served in order, and a queue that does not drain newest first (adaptive LIFO). Peers for which fewer
+     * streams wait come before both, so that retries for one crowd out no other.
+     */
     private void review() {
-        List<Account> inOrder = List.copyOf(waiting);
-        boolean drains = inOrder.stream().allMatch(account -> account.waitingSince > timers.now() - WAIT_MILLIS);
-        for (Account account : drains ? inOrder : inOrder.reversed()) {
+        boolean drains =
+                waiting.stream().allMatch(account -> account.waitingSince > timers.now() - REFUSE_AFTER_MILLIS / 2);
+        var inOrder = new ArrayList<>(drains ? waiting : waiting.reversed());
+        Map<Address, Long> byPeer = waiting.stream().collect(groupingBy(account -> account.peer, counting()));
+        inOrder.sort(Comparator.comparingLong(account -> byPeer.getOrDefault(account.peer, 0L)));
+        for (Account account : inOrder) {
             account.askedAgain = false;
             account.offerRoom.run();
             // One that something else holds back now is called back by that.

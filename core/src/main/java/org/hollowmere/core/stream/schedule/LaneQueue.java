@@ -13,7 +13,7 @@ import org.hollowmere.core.tunnel.client.Lane;
 /** The peers that have fragments of one {@link Lane} to send. They take turns (RFC 8290), and it measures their rate. */
 final class LaneQueue {
     /** Several round trips, so that the rate is that of the path and not of a burst. */
-    private static final long MEASURED_AFTER_MILLIS = 2_000;
+    private static final long MEASURED_AFTER_MILLIS = 1_500;
 
     private static final long RATE_SPAN_MILLIS = 5_000;
 
@@ -25,10 +25,13 @@ final class LaneQueue {
     private final Timers timers;
     private final FairQueue<ReadyQueue> peers;
     private final List<PassedOver> passedOver = new ArrayList<>(0);
-    private RateMeter sent = new RateMeter(RATE_SPAN_MILLIS);
 
-    /** Since when some stream has always been waiting for our own tunnels. */
-    private long standingSince = Timers.NEVER;
+    // The bytes that were sent and the time that passed while some stream waited for our own tunnels.
+    private final RateMeter sent = new RateMeter(RATE_SPAN_MILLIS);
+    private final RateMeter waited = new RateMeter(RATE_SPAN_MILLIS);
+
+    /** The end of the last round, if that left a stream waiting. */
+    private long waitingSince = Timers.NEVER;
 
     LaneQueue(Timers timers) {
         this.timers = timers;
@@ -53,7 +56,7 @@ final class LaneQueue {
     void onSent(ReadyQueue peer, int bytes) {
         peers.onSent(peer.flow, bytes);
         peer.servedAt = timers.now();
-        sent.add(bytes, timers.now());
+        if (waitingSince != Timers.NEVER) sent.add(bytes, timers.now());
     }
 
     /** The tunnels are full, or nothing more can be sent. */
@@ -66,21 +69,27 @@ final class LaneQueue {
             update(each.peer);
         }
         passedOver.clear();
-        if (peers.next() == null) {
-            standingSince = Timers.NEVER;
-        } else if (standingSince == Timers.NEVER) {
-            standingSince = timers.now();
-            sent = new RateMeter(RATE_SPAN_MILLIS);
-        }
+        countWait();
+        waitingSince = peers.next() == null ? Timers.NEVER : timers.now();
     }
 
     boolean isStanding() {
-        // Its last stream may have ended since the last round.
-        return standingSince <= timers.now() - MEASURED_AFTER_MILLIS && peers.next() != null;
+        return peers.next() != null && Double.isFinite(bytesPerSecond());
     }
 
-    /** What it has sent while it always had more. Without a standing queue nothing is known, and this is unlimited. */
+    /** What it has lately sent while it had more. If it has seldom had to wait nothing is known, and this is unlimited. */
     double bytesPerSecond() {
-        return isStanding() ? sent.perSecond(timers.now(), timers.now() - standingSince) : Double.POSITIVE_INFINITY;
+        countWait();
+        double millis = waited.recentTotal(timers.now());
+        return millis < MEASURED_AFTER_MILLIS
+                ? Double.POSITIVE_INFINITY
+                : 1000 * sent.recentTotal(timers.now()) / millis;
+    }
+
+    private void countWait() {
+        if (waitingSince == Timers.NEVER) return;
+        waited.add((double) Math.min(timers.now() - waitingSince, RATE_SPAN_MILLIS), timers.now());
+        // Its last stream may have ended since the last round.
+        waitingSince = peers.next() == null ? Timers.NEVER : timers.now();
     }
 }

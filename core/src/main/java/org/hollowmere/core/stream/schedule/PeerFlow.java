@@ -170,7 +170,8 @@ public final class PeerFlow {
 
     /** It starts at what a gateway can hold. A gateway reserves nothing for one sender, and a crowd's least rates add up. */
     private static CongestionWindow.Terms termsAtAGateway(Lease lease) {
-        var terms = new CongestionWindow.Terms(128 * CellFormat.MAX_DATAGRAM, 1_000, 4_000, 25);
+        var terms = new CongestionWindow.Terms(
+                128 * CellFormat.MAX_DATAGRAM, 1_000, 4_000, 25, RestartTimers.MAX_RESEND_DELAY);
         return lease.wide() ? terms.widened() : terms;
     }
 

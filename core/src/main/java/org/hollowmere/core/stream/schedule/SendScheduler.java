@@ -30,7 +30,7 @@ public final class SendScheduler {
     public static final long NACK_MILLIS = 5_000;
 
     /** Large enough for a session init and a short first message. */
-    static final int QUANTUM = 4 * CellFormat.MAX_DATAGRAM;
+    public static final int QUANTUM = 4 * CellFormat.MAX_DATAGRAM;
 
     static final long STANDING_QUEUE_MILLIS = 500;
 
@@ -133,16 +133,20 @@ public final class SendScheduler {
     }
 
     /** What the windows of a lane carry. A destination that has no tunnel is about to get some, and is limited only where there were queues. */
-    double allowedPerSecond(Lane lane) {
+    private double allowedPerSecond(Lane lane) {
         double sum = 0;
         for (Tunnel.Outbound tunnel : env.tunnels().outbound())
             sum += tunnel.window(lane).bytesPerSecond();
         return sum == 0 && !env.load().wasCongested() ? Double.POSITIVE_INFINITY : sum;
     }
 
-    /** The same, or less if the lane has been seen to send less. Two of the smallest tunnels reserve a datagram a second. */
+    /** What the lane has sent while it had a queue. Two of the smallest tunnels reserve a datagram a second. */
+    double measuredPerSecond(Lane lane) {
+        return Math.max(lane(lane).bytesPerSecond(), CellFormat.MAX_DATAGRAM);
+    }
+
     double bytesPerSecond(Lane lane) {
-        return Math.min(allowedPerSecond(lane), Math.max(lane(lane).bytesPerSecond(), CellFormat.MAX_DATAGRAM));
+        return Math.min(allowedPerSecond(lane), measuredPerSecond(lane));
     }
 
     double bytesPerSecondTo(Address address) {
@@ -150,11 +154,15 @@ public final class SendScheduler {
         return peer == null ? Double.POSITIVE_INFINITY : peer.bytesPerSecond();
     }
 
+    /** Whether our tunnels compete with others for their rate, which may then fall at any time. */
+    boolean areQueuesReported() {
+        return env.load().wasCongested()
+                || env.tunnels().outbound().stream().anyMatch(tunnel -> tunnel.queueDelayMillis() > 0);
+    }
+
     /** Why our own tunnels carry no more. They report a queue for our own line as they do one at a relay. */
     Bottleneck ownBottleneck() {
-        boolean reported = env.load().wasCongested()
-                || env.tunnels().outbound().stream().anyMatch(tunnel -> tunnel.queueDelayMillis() > 0);
-        return reported && !env.tunnels().isUplinkBacklogged() ? Bottleneck.RELAYS : Bottleneck.LINE;
+        return areQueuesReported() && !env.tunnels().isUplinkBacklogged() ? Bottleneck.RELAYS : Bottleneck.LINE;
     }
 
     public void onHeldBack(Bottleneck bottleneck) {
@@ -216,7 +224,7 @@ public final class SendScheduler {
         List<Sender> answersPassedOver = new ArrayList<>(0);
         while (true) {
             boolean open = isAnyWindowOpen(Lane.CONVERSATIONS);
-            classes.setActive(urgentClass, open && !urgent.isEmpty() && urgentPassedOver.size() < MAX_PASSED_OVER);
+            classes.setActive(urgentClass, !urgent.isEmpty() && urgentPassedOver.size() < MAX_PASSED_OVER);
             classes.setActive(answerClass, !answering.isEmpty() && answersPassedOver.size() < MAX_PASSED_OVER);
             classes.setActive(conversationClass, open && conversations.hasCandidate());
             classes.setActive(transferClass, transfers.hasCandidate() && (open || isAnyWindowOpen(Lane.TRANSFERS)));

@@ -37,18 +37,22 @@ final class StarvationGuard {
         this.byPeer = new ExpiringMap<>(timers, MAX_GAP_BETWEEN_REQUESTS_MILLIS, SendScheduler.MAX_PEERS);
     }
 
-    /** Returns whether the peer is now being asked for again and again. */
-    boolean onRequested(Address peer) {
+    void onRequested(Address peer) {
         Requests requests = byPeer.get(peer);
         if (requests == null) requests = new Requests(0, timers.now() + RestartTimers.MAX_ADMISSION_WAIT);
         requests.count = Math.min(requests.count + 1, MIN_REQUESTS);
         byPeer.put(peer, requests);
-        return requests.count == MIN_REQUESTS;
+    }
+
+    /** Whether the peer is being asked for again and again. */
+    boolean isRetried(Address peer) {
+        Requests requests = byPeer.get(peer);
+        return requests != null && requests.count == MIN_REQUESTS;
     }
 
     /** The stream that the restart ended had been admitted, so its replacement adds no load. */
     void onPeerRestarted(Address peer) {
-        byPeer.put(peer, new Requests(MIN_REQUESTS, timers.now()));
+        byPeer.put(peer, new Requests(MIN_REQUESTS, timers.now() - MORE_WHILE_TRYING_MILLIS));
     }
 
     /** While an earlier stream is still trying, another adds little. */

@@ -36,9 +36,14 @@ record HedgingPolicy(
         boolean wouldAddToQueue = env.load().isCongested()
                 || initPacer.isPeerBusy()
                 || (flow != null && (flow.isBusy() || flow.retries.isHalfSpent()));
-        if (wouldAddToQueue) return Copy.NOTHING;
+        if (wouldAddToQueue && !isFirstAnswerWantedTwice()) return Copy.NOTHING;
         if (isShortFirstContact(slices) && env.load().hasFailedRecently()) return Copy.EVERYTHING;
         return pendingAcks.isWantedTwice() ? Copy.ACK : Copy.NOTHING;
+    }
+
+    /** That copy is sent even among queues, since a lost first answer costs a whole session init. */
+    boolean isFirstAnswerWantedTwice() {
+        return session.counter() < FEW_DATAGRAMS && pendingAcks.isWantedTwice();
     }
 
     /** Beside a transfer such a message may be dropped with the transfer's excess, and its copy adds little. */

@@ -1,6 +1,5 @@
 package org.hollowmere.core.stream.send;
 
-import org.hollowmere.core.stream.wire.Fragment;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
@@ -22,7 +21,9 @@ import org.hollowmere.core.stream.wire.Ack;
 import org.hollowmere.core.stream.wire.Cloves;
 import org.hollowmere.core.stream.wire.Cloves.Ask;
 import org.hollowmere.core.stream.wire.Cloves.End;
+import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.Renewal;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
@@ -49,8 +50,8 @@ public final class StreamSender implements Sender {
     private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
     private static final long MIN_BACKOFF_MILLIS = 250;
 
-    /** A transfer with less time left than this goes in the window of conversations. */
-    private static final long GIVE_WAY_UNTIL_MILLIS_LEFT = 25_000;
+    /** A transfer that has given way spreads what is left over the last so much of its time. */
+    private static final long CATCH_UP_MILLIS = 20_000;
 
     /** The 45 s of promise 4, and time to make up for a miss. */
     private static final long JUST_STARTED_MILLIS = 60_000;
@@ -72,7 +73,10 @@ public final class StreamSender implements Sender {
         /** That of its next fragment. */
         Lane lane();
 
-        /** Whether it was admitted because the application keeps asking for this peer. */
+        /** Whether the application keeps asking for this peer. */
+        boolean isUrgent();
+
+        /** Whether it was admitted for that reason. */
         boolean hadTurn();
     }
 
@@ -453,7 +457,7 @@ public final class StreamSender implements Sender {
             enqueue();
             return Progress.IDLE;
         }
-        lane = env.now() >= sendBuffer.nextDeadline() - GIVE_WAY_UNTIL_MILLIS_LEFT ? Lane.CONVERSATIONS : owner.lane();
+        lane = windowLane();
         Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
         heldByPeer = route == null && routes.obstacle() != RouteSelector.Obstacle.ROOM;
         fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
@@ -542,11 +546,26 @@ public final class StreamSender implements Sender {
 
     /** Whether a restart of its peer may be found out by what it has to send, while there are queues. */
     private boolean isUrgent() {
-        if (!hasData())
-            return isProbeDue() && !sendBuffer.isEmpty() && env.load().isCongested();
-        return !mayBeKnownToPeer()
-                && (peerJustStarted || owner.hadTurn())
-                && env.load().isCongested();
+        if (hasData() && seeksRestartedPeer()) return true;
+        if (!env.load().isCongested()) return false;
+        if (hasData()) return !mayBeKnownToPeer() && owner.hadTurn();
+        return isProbeDue() && !sendBuffer.isEmpty() && lossDetector.timeouts() > 0;
+    }
+
+    /** Whether it is what promise 4 is about: a short first message to a peer that is asked for, and has just come back. */
+    private boolean seeksRestartedPeer() {
+        return peerJustStarted
+                && !session.isEstablished()
+                && owner.isUrgent()
+                && sendBuffer.nextMessageBytes() <= SendScheduler.QUANTUM;
+    }
+
+    /** The lane whose window its next fragment takes. A late transfer takes only so much more as it needs to be in time. */
+    private Lane windowLane() {
+        if (seeksRestartedPeer()) return Lane.RESTARTS;
+        long left = sendBuffer.nextDeadline() - RestartTimers.MAX_RESEND_DELAY - env.now();
+        boolean behind = sendBuffer.backlogBytes() * CATCH_UP_MILLIS > sendBuffer.bytes() * left;
+        return behind ? Lane.CONVERSATIONS : owner.lane();
     }
 
     private boolean isAnswerDue() {
@@ -601,7 +620,7 @@ public final class StreamSender implements Sender {
         boolean duplicated = second != null && copy == Copy.EVERYTHING;
         Ask ask = null;
         if (asks && lossDetector.timeouts() > 0) ask = Ask.AGAIN;
-        else if (duplicated) ask = Ask.TWICE;
+        else if (duplicated || (asks && seeksRestartedPeer())) ask = Ask.TWICE;
         else if (asks && slices.isEmpty()) ask = Ask.ONCE;
         else if (asks && second == null && mayBePatient()) ask = Ask.LATER;
         if (ask == Ask.LATER) sendBuffer.allowDelay(Ask.LATER_MILLIS);
@@ -629,7 +648,9 @@ public final class StreamSender implements Sender {
         if (copy == Copy.NOTHING) return null;
         Route second = routes.choose(copy == Copy.EVERYTHING ? Need.WINDOW_AND_ROOM : ackNeeds, first);
         // The copy would only add to a queue, possibly the one on our own uplink.
-        return second != null && second.tunnel.queueDelayMillis() == 0 ? second : null;
+        return second != null && (second.tunnel.queueDelayMillis() == 0 || hedging.isFirstAnswerWantedTwice())
+                ? second
+                : null;
     }
 
     private void transmit(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {

@@ -20,6 +20,7 @@ public final class CongestionState {
     private long queueDelay;
     private long failedAt;
     private long congestedAt = Long.MIN_VALUE;
+    private long refusedAt = Long.MIN_VALUE;
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
@@ -71,6 +72,16 @@ public final class CongestionState {
     /** A hop has just reported a queue. */
     public void onCongestion() {
         if (queueDelay > 0) congestedAt = timers.now();
+    }
+
+    /** A relay has refused a build. */
+    void onRefused() {
+        refusedAt = timers.now();
+    }
+
+    /** Whether one has in the last half minute or so. */
+    boolean wasRefused() {
+        return timers.now() < refusedAt + CONGESTION_MEMORY_MILLIS;
     }
 
     /** Whether congestion has been widespread in the last half minute or so. */
