@@ -22,7 +22,7 @@ public interface Resolver {
         void onFound(LeaseSet leaseSet);
 
         /** Whether the application keeps asking for this peer, so that promise 4 waits for the answer. */
-        default boolean isUrgent() {
+        default boolean isLookupUrgent() {
             return false;
         }
 

@@ -64,7 +64,7 @@ final class Lookup {
         /** Whether a caller is waiting that has neither a lease set nor a recent negative result for the address. */
         boolean isFirstContact();
 
-        /** Whether it may send a request in each round, whatever the windows say. */
+        /** Whether it may send two requests in each round, and one after each miss, whatever the windows say. */
         boolean isUrgent();
 
         /** Completes the lookup with a record already received. False if there is no usable one. */
@@ -142,13 +142,14 @@ final class Lookup {
         unanswered.clear();
 
         boolean crowded = tunnelRpc.isCrowded();
-        int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
+        int whenCrowded = listener.isUrgent() ? AT_ONCE : 1;
+        int count = crowded ? whenCrowded : AT_ONCE + Math.min(rounds / 2, 2);
         if (asks == 0 && !crowded && tunnelRpc.hasFailedRecently() && hasCacheNodes() && listener.isFirstContact()) {
             hedges = 1;
             count += hedges;
         }
         long timeout = 0;
-        for (int i = 0; i < count && mayAsk(i == 0); i++) {
+        for (int i = 0; i < count && mayAsk(i); i++) {
             // Under overload many lookups of a popular key get this far, so half of the requests still go to cache
             // nodes.
             boolean throughCacheNode = hasCacheNodes() && (rounds < ROUNDS_THROUGH_CACHE_NODES || i % 2 == 1);
@@ -159,8 +160,8 @@ final class Lookup {
         timer.noLaterThan(deniedAt());
     }
 
-    private boolean mayAsk(boolean firstOfRound) {
-        if (firstOfRound && listener.isUrgent()) return true;
+    private boolean mayAsk(int askedInRound) {
+        if (askedInRound < AT_ONCE && listener.isUrgent()) return true;
         return rounds > 0 ? tunnelRpc.mayRetry() : tunnelRpc.mayLookUp();
     }
 
@@ -272,7 +273,7 @@ final class Lookup {
 
     /** Asks only floodfills not yet asked, so that UNSURE replies cannot cause a tight loop. */
     private void askOthersAtOnce() {
-        while (wantsAnotherAnswer() && tunnelRpc.mayRetry()) {
+        while (wantsAnotherAnswer() && ((unanswered.isEmpty() && listener.isUrgent()) || tunnelRpc.mayRetry())) {
             if (ask(false, false) == 0) return;
         }
     }

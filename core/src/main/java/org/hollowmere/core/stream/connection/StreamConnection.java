@@ -295,6 +295,11 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     }
 
     @Override
+    public boolean isLookupUrgent() {
+        return admission.isPeerWanted() && (streamSender == null || !streamSender.session().isEstablished());
+    }
+
+    @Override
     public boolean isUrgent() {
         return !sendBuffer.isEmpty() && admission.isRetried();
     }

@@ -115,6 +115,11 @@ public final class Admission {
             if (equals(talking.get(peer))) talking.remove(peer);
         }
 
+        /** Whether the application keeps asking for its peer, however this stream began. */
+        public boolean isPeerWanted() {
+            return hadTurn || starvation.isAskedForAgain(peer);
+        }
+
         /** Whether it began in a turn that the {@link StarvationGuard} gave its peer. */
         public boolean hadTurn() {
             return hadTurn;

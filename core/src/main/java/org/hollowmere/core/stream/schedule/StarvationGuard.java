@@ -50,6 +50,11 @@ final class StarvationGuard {
         return requests != null && requests.count == MIN_REQUESTS;
     }
 
+    boolean isAskedForAgain(Address peer) {
+        Requests requests = byPeer.get(peer);
+        return requests != null && requests.count == MIN_REQUESTS;
+    }
+
     /** The stream that the restart ended had been admitted, so its replacement adds no load. */
     void onPeerRestarted(Address peer) {
         byPeer.put(peer, new Requests(MIN_REQUESTS, timers.now() - MORE_WHILE_TRYING_MILLIS));
