@@ -76,10 +76,41 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | b0698cde | newsroom: two stories of `calendar`, one of them cut short | 31005 | T11 |
 | 469708a3 | router: eight plans, all with mail hosts | 31101 | R13, R14, R15, R16, R45; R8 and R35 by the checker's fault |
 | 469708a3 | newsroom: both loads, and 51 of 77 stories | 31102 | T11, T19 |
+| cf72fa38 | router, the 20 default plans | 52101 | R42, R45, R53 |
+| cf72fa38 | router: the new `defaults` and `operators` | 52102 | R53; R68 by the checker's fault |
+| 8aa87bd4 | newsroom: three new stories, and T57's | 52103 | T33, T57; T65 by the checker's fault |
+| 8aa87bd4 | newsroom: both loads, and `hostile` | 52104 | T10 |
+| c214c10e, with logging | router: 30 visitors and no fault, to trace R53 | 52105 | none |
+
+## cf72fa38 and 8aa87bd4, 2027-01-08
+
+No run lost, doubled or brought back confirmed mail. None was void or repeated. Causes are matched by symptoms, unless a bug's file says more.
+
+- **R42**, in `two-cores`: one address of eight took [47.1 s](../bugs/many-destinations-restart.md), and the others 30 to 42 s.
+- **R45**, in `surge`: [529 of 2,354 ordinary messages failed](../bugs/surge-fails-ordinary-messages.md), 270 by timeout. All but 20 came from the three routers that were never restarted, and they began before the first restart.
+- **R53**, in `bridges` (2 of 28 visits), `clocks` (2 of 17) and `defaults` (2 of 60). They were reset short of their end, as when [the end of an upload is refused](../bugs/end-of-upload-refused.md).
+  That was cured by 06574791, while these ran. Seed 52105 then had no reset in 431 visits.
+- **T10**, once in `load2`: [a reply that was held back was also called absent](../bugs/withheld-reply-called-absent.md). This is new.
+- **T33 and T57**, [by design](../bugs/tip-sealed-on-one-hosts-word.md).
+
+Seeds 52101 to 52103 shared eight cores, at a machine load of up to 181, and 110 on average. Ten plans, the stories and a build overlapped for about three minutes. In the plans that ended then, restarts took up to 43.5 s (`half`), and a tenth of the messages after the faults took over 42 s (`nat`).
+Seeds 52104 and 52105 shared those cores at a load of 13 to 52. The newsroom's loads confirmed 31 tips, 9 replies and 6 deletions, under 18 faults.
+
+### Changes to the rows and the checkers
+
+**T57 had been weakened.** Its words were changed to fit the product, and the story that gives a lone host an old roster stopped giving consent, which is the dangerous case. The author said so, and the trade may be right, but a row may not follow it.
+T57 and its claim are restored, except that the claim no longer asks for a certain sentence. A new story gives that consent, and breaks T33. No story had checked the half of the new wording that is about replies: it is now in T64, and was kept.
+
+R67 to R74 and T64 to T69 are new. The plan `operators` checks R67 to R70, and `defaults` has unlisted ends with three cards each (R71). Stories check T64 to T66. **Nothing here checks R72 to R74, or T67 to T69.**
+
+Two new checks were wrong at their first run. **Nobody else has read the new checks, or these mends.**
+
+- R68 sent by a lease set from before the mailbox took another token, which restarts its destination, and rightly got `peer_restarted`. It now looks the address up first, and still tries once.
+- T65 looked for the colleague's request in a desk's second listing. It is printed once, in the first.
 
 ## The replicated store and bridges, 2027-01-08
 
-The product changed again after 469708a3, in links, guards, hosted mailboxes and the desk, and **no checker has run on those changes**. **The check of 469708a3 is partial**: there were 22 minutes on eight cores. No run lost, doubled or brought back confirmed mail in a newsroom or a mailbox with hosts.
+The product changed again after 469708a3, in links, guards, hosted mailboxes and the desk, and the sections above have the checks of that. **The check of 469708a3 is partial**: there were 22 minutes on eight cores. No run lost, doubled or brought back confirmed mail in a newsroom or a mailbox with hosts.
 Causes are matched by symptoms, and were not traced in the code, unless a bug's file says so.
 
 ### The router at 469708a3
