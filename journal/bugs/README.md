@@ -6,17 +6,20 @@ Written by `scripts/journal-index`.
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
+- [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
+- [A source is told that no reply is waiting while one is held back](withheld-reply-called-absent.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
 

@@ -143,3 +143,8 @@ The slow ones lose a whole lookup of 9 s in queues, and then send to a lease who
 
 On real processes, `one-core` 7105 missed once in eight, with 48.7 s before and 47.3 s with the two changes alone. With the cure for overloaded relays too it kept the promise, at 44.0 s, in one run. About 19 s pass before the router's sockets are open.
 That is about 1 s of CPU, a third of it the compiler's, and none of these shortened it beyond the noise: JDK 25's AOT cache, not compiling what runs only at the start, and linking fewer native signatures.
+
+## Two cores miss it too
+
+In [two later checks](../reviews/promise-checks.md), with seven other plans on the neighbouring cores, `two-cores` broke R42. At cf72fa38 (seed 52101) one address of eight took 47.1 s.
+At ccc01354 (seed 52201), which has every cure above, **all eight took 57 to 70 s**. The machine was busier then, so this does not show whether the code got worse.

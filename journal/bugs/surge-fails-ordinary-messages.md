@@ -12,7 +12,7 @@ R45 is broken on real processes. Every failure is explicit, and the five promise
 | and the two changes below, seed 11. Two networks shared four cores, and seemed short of CPU at the onset | 431 of 2,395 | 0 |
 | the other of those two, with an allowance of 2,500 for conversations | 723 of 2,657 | 0 |
 
-In the third, 233 were `peer_full` from mailboxes, and 197 were `no_capacity`. The final code has not been run on this plan.
+In the third, 233 were `peer_full` from mailboxes, and 197 were `no_capacity`.
 
 **What the routers' counts show.**
 
@@ -25,3 +25,6 @@ In the third, 233 were `peer_full` from mailboxes, and 197 were `no_capacity`. T
 A copy of the plan in virtual time, without restarts, floodfills' work or real mailboxes, failed at most 11 messages in 2,500, and none with the first row's code. So it shows nothing, and was not kept.
 
 **To try next.** Give a relay's own tunnels a slot of its best-effort class. Admit no transfer for some seconds after congestion was widespread: reports are noisy, so among seventy newcomers some always see a good moment.
+
+**[Later checks](../reviews/promise-checks.md)** ran this plan among six others on six saturated cores. At cf72fa38 (seed 52101), 529 of 2,354 failed, 270 by timeout.
+At ccc01354 (seed 52201), with the stricter admission, **1,346 of 3,656** did: 679 with `no_capacity`, 337 by timeout, 306 with `peer_full` and 24 with `stream_closed`. That run was [failing before the surge](refusals-without-a-surge.md).

@@ -1,0 +1,12 @@
+# Founding mail hosts in a network that has just started can fail, with advice to wait an hour
+
+    Findings: new
+    Status: open
+    Test: verify/promises/router/record dead-bootstrap, by chance
+
+At ccc01354, with seed 52201, `mail-hosts found --wait-minutes 2` was started together with 16 routers on busy cores, and had four cards. Within seconds of their joining it gave up:
+there was no safe way, and it said to wait for an hour or more. No fault had been injected. That voided the plan.
+
+The refusal is on the safe side, and nothing was lost. But the command was asked to wait for two minutes, and the sentence that it uses speaks of a newsroom.
+
+**The cause was not traced.** Its router probably joined while few relays were up, which would be like [a partition that hides the lower half](partition-hides-the-lower-half.md).

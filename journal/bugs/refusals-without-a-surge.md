@@ -1,0 +1,13 @@
+# Routers that are short of CPU refuse ordinary messages, with no surge or fault
+
+    Findings: new
+    Status: open
+    Test: verify/promises/router/record, whose plan surge then shares its cores
+
+R13 broke at ccc01354, with seed 52201. Of 3,183 messages between untouched routers, away from the surge, 235 got `no_capacity` and 12 timed out. One in 100 may fail. Every failure was explicit.
+
+The first was sent 2 s into the load, 56 s before the surge. Streams to plain destinations and to mailboxes waited 30 s and were refused, even for an empty message, at five or more of the seven ends. All worked again by the end (R46).
+The lines had 2 Mbit/s, and seven plans were starting on the same six cores, at a machine load of up to 195.
+
+**The cause was not traced.** The 30 s are those after which `Admission` refuses a new stream. The same plan kept R13 at cf72fa38, before [admission](../decisions/one-controller.md) became stricter, with another seed and a less busy machine.
+So the first thing to try is whether a shortage of CPU is taken for queues, which then leaves no room to start a conversation.
