@@ -5,6 +5,7 @@ Written by `scripts/journal-index`.
 ## Open
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
+- [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
@@ -19,7 +20,6 @@ Written by `scripts/journal-index`.
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
-- [A source is told that no reply is waiting while one is held back](withheld-reply-called-absent.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
 

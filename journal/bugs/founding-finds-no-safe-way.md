@@ -5,7 +5,7 @@
     Test: verify/promises/router/record dead-bootstrap, by chance
 
 At ccc01354, with seed 52201, `mail-hosts found --wait-minutes 2` was started together with 16 routers on busy cores, and had four cards. Within seconds of their joining it gave up:
-there was no safe way, and it said to wait for an hour or more. No fault had been injected. That voided the plan.
+there was no safe way, and it said to wait for an hour or more. No fault had been injected. That voided `dead-bootstrap`, and the same refusal voided `clocks`: two of the nine plans that found hosts. None of nine failed so at cf72fa38.
 
 The refusal is on the safe side, and nothing was lost. But the command was asked to wait for two minutes, and the sentence that it uses speaks of a newsroom.
 

@@ -11,3 +11,5 @@ The lines had 2 Mbit/s, and seven plans were starting on the same six cores, at 
 
 **The cause was not traced.** The 30 s are those after which `Admission` refuses a new stream. The same plan kept R13 at cf72fa38, before [admission](../decisions/one-controller.md) became stricter, with another seed and a less busy machine.
 So the first thing to try is whether a shortage of CPU is taken for queues, which then leaves no room to start a conversation.
+
+`bridges` broke R13 with the same seed: 46 of 890 messages failed, 34 with `no_capacity` and 12 by timeout. They were on three streams, were all sent in the load's first 10 s, before any fault, and waited for nearly a minute. That is also like [an older bug](bridged-messages-time-out.md).

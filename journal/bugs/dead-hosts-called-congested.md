@@ -1,0 +1,25 @@
+# A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart
+
+    Findings: new
+    Status: open
+    Test: verify/promises/router/record nat --seed 52201, which was run once
+
+This breaks promise 4 (R41), and gives a wrong reason. Nothing was lost.
+
+At ccc01354, nine of 18 routers were killed, all three mail hosts among them. A router behind NAT then restarted with an empty disk. Its plain address was reached after 13 s. For its mailbox:
+
+| seconds after the start | |
+| --- | --- |
+| 3 | The application asks to `open` it |
+| 12 | The first probe that does not get `peer_restarted` is sent |
+| 30 | The log says "The way to the mail hosts is congested", and advises sending less |
+| 44 | `open` fails with `no_capacity`. The application asks again |
+| 56 | The waiting probes get `mailbox_unavailable` |
+| 85 | So does the second `open` |
+
+The documents promise that refusal within 45 s of the start, to senders within 30 s, and to `open` within 40 s.
+
+**The cause, by reading.** A host that is unreachable counts as slow, and not as down, if `StreamNetwork.isCongested` says so. Mail then waits for as long as it has, which is [the cure for false refusals](hosted-mailbox-refuses-while-hosts-serve.md).
+But congestion shows nothing about whether the hosts are up. Why this router saw congestion was not traced: the lines had no limit, and the cores were saturated.
+
+No rule of the checker asks whether `no_capacity` is true, so only the time was reported.
