@@ -19,7 +19,7 @@ At ccc01354, nine of 18 routers were killed, all three mail hosts among them. A 
 
 The documents promise that refusal within 45 s of the start, to senders within 30 s, and to `open` within 40 s.
 
-**The cause, by reading.** A host that is unreachable counts as slow, and not as down, if `StreamNetwork.isCongested` says so. Mail then waits for as long as it has, which is [the cure for false refusals](hosted-mailbox-refuses-while-hosts-serve.md).
+**The cause, by reading.** A host that is unreachable counts as slow, and not as down, if `StreamNetwork.isSlow` says so. It does, even for a host that it has never heard, while the calls are held back by `relays` or the `line` and no lookup has said `not_found`. Mail then waits for as long as it has, which is [the cure for false refusals](hosted-mailbox-refuses-while-hosts-serve.md).
 But congestion shows nothing about whether the hosts are up. Why this router saw congestion was not traced: the lines had no limit, and the cores were saturated.
 
 No rule of the checker asks whether `no_capacity` is true, so only the time was reported.

@@ -1,6 +1,6 @@
 # Checks of every promise, on real processes
 
-Each run of [the two checkers](../../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The sections of 2027-01-06 have the exceptions.
+Each run of [the two checkers](../../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The sections of 2027-01-06 and of ccc01354 have the exceptions.
 *Kept* means only that no run broke a row. The checkers had 3 to 23 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
 
 Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
@@ -81,6 +81,24 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 8aa87bd4 | newsroom: three new stories, and T57's | 52103 | T33, T57; T65 by the checker's fault |
 | 8aa87bd4 | newsroom: both loads, and `hostile` | 52104 | T10 |
 | c214c10e, with logging | router: 30 visitors and no fault, to trace R53 | 52105 | none |
+| ccc01354 | router, the 22 default plans | 52201 | R13, R41, R42, R45; `dead-bootstrap` and `clocks` were void |
+| ccc01354 | router: those two | 52203 | none in `clocks`; `dead-bootstrap` was void again |
+| ccc01354 | newsroom, stopped after 11 minutes | 52202 | T57 |
+
+## ccc01354, 2027-01-08
+
+This is the last check. From there to d44848da the product changed only in [one sentence's condition](../bugs/withheld-reply-called-absent.md), on which no checker has run.
+Of the router's 22 plans, 17 kept every rule, four broke one or two, and **`dead-bootstrap` has no verdict**. No message was lost in silence, doubled or reordered (R1 had 125,050 cases), and no confirmed mail was lost (R22 and R30 had 41,445).
+
+- **R41**, in `nat`, which is new: [a mailbox whose hosts were dead blamed congestion](../bugs/dead-hosts-called-congested.md), and answered 56 s after its restart.
+- **R42**, in `two-cores`: all eight addresses took [57 to 70 s](../bugs/many-destinations-restart.md).
+- **R45**, in `surge`: [1,346 of 3,656 ordinary messages failed](../bugs/surge-fails-ordinary-messages.md).
+- **R13**, in `surge` (247 of 3,183) and `bridges` (46 of 890): [messages were refused before any surge or fault](../bugs/refusals-without-a-surge.md). Both plans had kept it at cf72fa38.
+- Three runs were void because [`mail-hosts found` failed](../bugs/founding-finds-no-safe-way.md), before any load or fault. The two plans that had no verdict were started once more, with a new seed. No plan that had one was repeated.
+
+R53 was kept, in 980 visits, and so were the new R67 to R70, `defaults` and `bridged-restarts`. That plan also wipes routers whose bootstrap peers are all dead.
+The checkers had eight cores, which were mostly saturated, while `./check` ran on the others. The machine's load was up to 195, and 127 on average in the first nine minutes. That is more than cf72fa38 met, so **worse figures do not prove worse code**.
+None of the plans that run only when named was run, so R31 and R37 were not checked.
 
 ## cf72fa38 and 8aa87bd4, 2027-01-08
 
