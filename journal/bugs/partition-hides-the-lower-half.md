@@ -18,3 +18,5 @@ Among 20 relays, two of 120 desks were refused a minute after the heal for a gua
 To forget the witness would [let it see the call](earlier-visit-dates-a-call.md). Neither was built.
 
 **Test.** `evenIfThatHidAllButOneOfTheLowerHalf` hides the lowest five of twelve relays for 45 s, and starts eight desks again two minutes later.
+
+**On real processes.** At ccc01354, `load3` with seed 52202 broke T17: a desk's last listing, a new process that began after the faults had ended, said that there is no safe way. It is filed here by that sentence alone, and [may have another cause](founding-finds-no-safe-way.md).

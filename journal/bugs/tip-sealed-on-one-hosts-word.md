@@ -16,3 +16,5 @@ T33 says that once `publish` has confirmed a removal, no tip is sealed to that j
 So Ben needs a host's help, or its disk. `179b17f6` also let a source consent to this, and T20 has always allowed an unchecked list with consent.
 
 **What would cure it.** Refuse again, which left 37% of tips unsent in the search's stories with two hosts, against 8%. That restores T57, but not all of T33: two restarted hosts of three also take a provisional tip.
+
+At ccc01354, with seed 52202, the older story `old_disk_while_the_other_is_paused` broke T33 in the same way. Its source consents through `--testnet`, and the other host is only paused.

@@ -83,7 +83,7 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | c214c10e, with logging | router: 30 visitors and no fault, to trace R53 | 52105 | none |
 | ccc01354 | router, the 22 default plans | 52201 | R13, R41, R42, R45; `dead-bootstrap` and `clocks` were void |
 | ccc01354 | router: those two | 52203 | none in `clocks`; `dead-bootstrap` was void again |
-| ccc01354 | newsroom, stopped after 11 minutes | 52202 | T57 |
+| ccc01354 | newsroom, stopped after 11 minutes | 52202 | T17, T33, T57 |
 
 ## ccc01354, 2027-01-08
 
@@ -99,6 +99,13 @@ Of the router's 22 plans, 17 kept every rule, four broke one or two, and **`dead
 R53 was kept, in 980 visits, and so were the new R67 to R70, `defaults` and `bridged-restarts`. That plan also wipes routers whose bootstrap peers are all dead.
 The checkers had eight cores, which were mostly saturated, while `./check` ran on the others. The machine's load was up to 195, and 127 on average in the first nine minutes. That is more than cf72fa38 met, so **worse figures do not prove worse code**.
 None of the plans that run only when named was run, so R31 and R37 were not checked.
+
+**The newsroom's check is partial.** Both loads ended, and 20 stories: 10 of `hosts`, 9 of `desks` and one of `calendar`. The loads confirmed only 23 tips, 4 replies and no deletion, under 18 faults with 7 lost disks. Nothing was lost.
+
+- **T17**, in `load3`: a desk's last listing, after the faults, found [no safe way](../bugs/partition-hides-the-lower-half.md).
+- **T33**, in `old_disk_while_the_other_is_paused`, which is an older story and unchanged, and **T57**: [a tip was sealed on one host's word](../bugs/tip-sealed-on-one-hosts-word.md).
+
+T28, T34 to T38, T40, T47 to T55, T58, T60, T62, T63, T65 and T67 to T69 were not checked. So the mended story of T65 has not run.
 
 ## cf72fa38 and 8aa87bd4, 2027-01-08
 
