@@ -13,6 +13,7 @@ Written by `scripts/journal-index`.
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
+- [On real processes an outage's p99 is ten times the floor](real-outage-is-slow.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)

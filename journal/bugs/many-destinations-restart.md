@@ -148,3 +148,5 @@ That is about 1 s of CPU, a third of it the compiler's, and none of these shorte
 
 In [two later checks](../reviews/promise-checks.md), with seven other plans on the neighbouring cores, `two-cores` broke R42. At cf72fa38 (seed 52101) one address of eight took 47.1 s.
 At ccc01354 (seed 52201), which has every cure above, **all eight took 57 to 70 s**. The machine was busier then, so this does not show whether the code got worse.
+
+**It has become slower on real processes.** `two-cores` with seed 52301, side by side, once each: the slowest restart took 30.4 s at `179b17f6`, 36.3 s at `cf72fa38`, and 44.2 s at `d44848da`.
