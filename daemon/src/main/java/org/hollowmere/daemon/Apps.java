@@ -39,7 +39,7 @@ final class Apps {
                 loop, memory, listens ? AllowedUsers.of(settings.allowedUsers(), loop) : AllowedUsers.everyone(loop));
         var hosts = new ByteDestinations(
                 loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
-        var sites = new Sites(hosts, ports);
+        var sites = new Sites(hosts, ports, crypto);
         for (Service service : settings.services()) offer(service, directory, sites);
         try {
             if (settings.socksPort() != null) SocksProxy.start(settings.socksPort(), ports, hosts);

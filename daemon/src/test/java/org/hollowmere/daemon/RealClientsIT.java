@@ -60,7 +60,9 @@ class RealClientsIT {
         Files.write(work.resolve("large"), Bytes.random(new SplittableRandom(1), 5 << 20));
         Files.writeString(
                 work.resolve("nginx.conf"),
-                Files.readString(SCRIPTS.resolve("nginx.conf")).replace("PORT", "" + webPort));
+                Files.readString(SCRIPTS.resolve("nginx.conf"))
+                        .replace("PORT", "" + webPort)
+                        .replace("WORK", work.toString()));
         keep(Run.program("/usr/sbin/nginx", "-p", work, "-c", "nginx.conf", "-e", "stderr"));
 
         NETWORK.restart(HOST, "--sam", "" + hostSam);
@@ -78,6 +80,23 @@ class RealClientsIT {
         Run.Result result = curl("http://" + site + "/large", "--output", work.resolve("downloaded"));
         assertThat(result.exitCode()).as(result.err()).isZero();
         assertThat(work.resolve("downloaded")).hasSameBinaryContentAs(work.resolve("large"));
+    }
+
+    @Test
+    void nginxOnAUnixSocketTellsVisitorsApart() throws Exception {
+        keep(Run.start("serve", "site:81", "proxy:unix:" + work.resolve("web.sock"), "--data", NETWORK.data(HOST)))
+                .awaitLine(".hollow");
+        Run.await("nginx to listen", () -> Files.exists(work.resolve("web.sock")));
+        String url = "http://" + site + ":81/";
+
+        String pseudonym = curl(url).out();
+
+        assertThat(pseudonym).startsWith("2001:2");
+        assertThat(curl(url, "--header", "X-Forwarded-For: ::1").out()).isEqualTo(pseudonym);
+        assertThat(curl(url, "--proxy-user", "another:x").out())
+                .startsWith("2001:2")
+                .isNotEqualTo(pseudonym);
+        assertThat(curl(url, "--haproxy-protocol", "--http0.9").out()).contains("400 Bad Request");
     }
 
     @Test

@@ -1,17 +1,18 @@
 package org.hollowmere.daemon.bytes;
 
-import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import org.hollowmere.core.stream.Reason;
 
-/** Forwards an incoming connection to a local TCP service. It is accepted only once the service has answered. */
+/** Forwards an incoming connection to a local service. It is accepted only once the service has answered. */
 public final class Forwarder implements ByteStream.Observer {
     private boolean callerGone;
 
     private Forwarder() {}
 
     /** The service is at the first of its addresses that answers, and reads {@code greeting} before the initiator's bytes. */
-    public static void forward(ByteStream call, List<InetSocketAddress> service, byte[] greeting, LocalPorts ports) {
+    public static void forward(
+            ByteStream call, List<? extends SocketAddress> service, byte[] greeting, LocalPorts ports) {
         var waiting = new Forwarder();
         call.observe(waiting);
         ports.dial(

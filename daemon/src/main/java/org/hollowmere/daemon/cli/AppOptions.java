@@ -59,10 +59,10 @@ final class AppOptions {
 
     @Option(
             names = "--serve",
-            paramLabel = "NAME=HOST:PORT",
+            paramLabel = "NAME=TARGET",
             split = ",",
             converter = NamedService.class,
-            description = "Keep a TCP service online, as the serve command does. May be repeated.")
+            description = "Keep a local service online, as the serve command does. May be repeated.")
     private List<Service> services = new ArrayList<>();
 
     @Option(
@@ -149,7 +149,8 @@ final class AppOptions {
         @Override
         public Service convert(String text) {
             String[] parts = text.split("=", 2);
-            if (parts.length < 2) throw new TypeConversionException("'" + text + "' is not NAME=HOST:PORT");
+            if (parts.length < 2)
+                throw new TypeConversionException("'" + text + "' is not NAME=HOST:PORT or NAME=unix:PATH");
             try {
                 return Service.parse(parts[0], parts[1]);
             } catch (Problem e) {

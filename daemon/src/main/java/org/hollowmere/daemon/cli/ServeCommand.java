@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
 import org.hollowmere.daemon.serve.Service;
+import org.hollowmere.daemon.serve.Target;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "serve",
         description = {
-            "Give a TCP service a permanent .hollow address, until Ctrl-C.",
+            "Give a local service a permanent .hollow address, until Ctrl-C.",
             "To start it whenever the router starts, name it under [serve] in the router's configuration file."
         })
 @SuppressWarnings("NullAway.Init") // picocli fills the fields.
@@ -30,12 +31,16 @@ final class ServeCommand extends ClientCommand {
 
     @Parameters(
             index = "1",
-            paramLabel = "HOST:PORT",
-            description = "Where the service listens, such as 127.0.0.1:8080.")
+            paramLabel = "TARGET",
+            description = {
+                "Where the service listens, such as 127.0.0.1:8080 or unix:/run/site.sock.",
+                "Put proxy: before either to send it the PROXY protocol, which gives each visitor a pseudonym."
+            })
     private String target;
 
     @Override
     void checkUsage() {
+        target = Target.withFullPath(target);
         try {
             Service.parse(name, target);
         } catch (Problem e) {

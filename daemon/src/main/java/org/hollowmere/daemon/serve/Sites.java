@@ -1,13 +1,13 @@
 package org.hollowmere.daemon.serve;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
@@ -22,9 +22,11 @@ import org.hollowmere.daemon.bytes.LocalPorts;
 public final class Sites {
     private final ByteDestinations byteDestinations;
     private final LocalPorts ports;
+    private final Crypto crypto;
     private final Map<Seed, Site> sites = new HashMap<>();
 
-    public Sites(ByteDestinations byteDestinations, LocalPorts ports) {
+    public Sites(ByteDestinations byteDestinations, LocalPorts ports, Crypto crypto) {
+        this.crypto = crypto;
         this.byteDestinations = byteDestinations;
         this.ports = ports;
     }
@@ -34,7 +36,7 @@ public final class Sites {
         Site site = sites.get(keys);
         if (site == null) return byteDestinations.isOpen(keys);
         return site.at(service.port())
-                .filter(other -> Collections.disjoint(other.target(), service.target()))
+                .filter(other -> !other.target().isSameService(service.target()))
                 .isPresent();
     }
 
@@ -82,9 +84,11 @@ public final class Sites {
     private final class Site implements ByteDestination.Listener {
         final List<Offer> offers = new ArrayList<>();
         final ByteDestination byteDestination;
+        final ProxyHeader proxyHeader;
         boolean ready;
 
         Site(Seed keys) throws Refused {
+            proxyHeader = new ProxyHeader(crypto, keys);
             byteDestination = byteDestinations.publish(keys, this);
         }
 
@@ -106,8 +110,14 @@ public final class Sites {
             at(call.ports().to())
                     .or(() -> at(Service.ANY_PORT))
                     .ifPresentOrElse(
-                            service -> Forwarder.forward(call, service.target(), new byte[0], ports),
-                            () -> call.refuse(Reason.STREAM_CLOSED));
+                            service -> forward(call, service.target()), () -> call.refuse(Reason.STREAM_CLOSED));
+        }
+
+        private void forward(ByteStream call, Target target) {
+            byte[] header = target.proxyProtocol()
+                    ? proxyHeader.of(call.peer(), call.ports().to())
+                    : new byte[0];
+            Forwarder.forward(call, target.addresses(), header, ports);
         }
     }
 }

@@ -1,2 +1,2 @@
-/** Offers local TCP services at lasting addresses. It uses {@code bytes}. */
+/** Offers local services at lasting addresses. It uses {@code bytes}. */
 package org.hollowmere.daemon.serve;

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +47,12 @@ public final class Bench implements AfterEachCallback {
     }
 
     public Server server(InetAddress host) throws IOException {
-        return new Server(host);
+        return new Server(ServerSocketChannel.open().bind(new InetSocketAddress(host, 0), 512));
+    }
+
+    public Server server(Path socket, int backlog) throws IOException {
+        return new Server(ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+                .bind(UnixDomainSocketAddress.of(socket), backlog));
     }
 
     /**
@@ -71,12 +79,13 @@ public final class Bench implements AfterEachCallback {
     }
 
     public final class Server {
-        private final ServerSocketChannel channel = ServerSocketChannel.open();
+        private final ServerSocketChannel channel;
         private final ArrayDeque<TcpApp> accepted = new ArrayDeque<>();
 
-        private Server(InetAddress host) throws IOException {
+        private Server(ServerSocketChannel channel) throws IOException {
+            this.channel = channel;
             opened.add(channel);
-            channel.bind(new InetSocketAddress(host, 0), 512).configureBlocking(false);
+            channel.configureBlocking(false);
         }
 
         public int port() {

@@ -28,7 +28,8 @@ public final class TcpApp implements AutoCloseable {
         this.reactor = reactor;
         this.channel = channel;
         channel.configureBlocking(false);
-        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        if (channel.supportedOptions().contains(StandardSocketOptions.TCP_NODELAY))
+            channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     }
 
     public TcpApp write(String text) {
