@@ -102,6 +102,10 @@
           </archive>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-install-plugin</artifactId>
+        <version>3.2.0</version>
+      </plugin>
       <!-- The launcher runs from target/lib, so a built tree needs no Maven repository. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

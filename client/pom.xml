@@ -9,6 +9,12 @@
   <artifactId>hollowmere-client</artifactId>
   <description>The small library for applications.</description>
 
+  <properties>
+    <!-- For applications that are on an older Java than the router. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

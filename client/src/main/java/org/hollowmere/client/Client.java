@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection to a router, which holds at most one destination. Any thread may use it.
  *
- * {@snippet :
+ * <pre>{@code
  * try (Client router = Client.connect(dataDirectory)) {
  *     router.openThrowaway();
  *     router.send("greeting", address, "hello".getBytes(UTF_8));
  *     if (router.next() instanceof Event.Delivered) System.out.println("They have it.");
  * }
- * }
+ * }</pre>
  *
  * <p>Methods that return a future are pipelined, though a send waits while 8 MiB of earlier ones have no reply. Futures complete on the thread that reads the socket, so do not wait
  * for the router inside their callbacks; they fail with a {@link Refusal}, or with another {@link IOException} if the
@@ -48,10 +49,10 @@ public final class Client implements Closeable {
     private final IncomingLines inbox = new IncomingLines();
     private final ReentrantLock writing = new ReentrantLock();
     private final UnansweredSends unanswered = new UnansweredSends();
-    private final Thread reader =
-            Thread.ofPlatform().name("hollowmere-client").daemon().unstarted(this::readAll);
+    private final Thread reader = new Thread(this::readAll, "hollowmere-client");
     private final AtomicLong creditOwed = new AtomicLong();
     private volatile boolean readsMailbox;
+    private volatile @Nullable String drop;
 
     private Client(UninterruptibleSocket channel) {
         this.channel = channel;
@@ -60,6 +61,7 @@ public final class Client implements Closeable {
     public static Client connect(Path dataDirectory) throws IOException {
         SocketChannel channel = SocketPath.use(dataDirectory.resolve("api.sock"), SocketChannel::open);
         var client = new Client(UninterruptibleSocket.of(channel));
+        client.reader.setDaemon(true);
         client.reader.start();
         return client;
     }
@@ -85,6 +87,11 @@ public final class Client implements Closeable {
     /** Opens a mailbox that the router has already, wherever its messages are. */
     public String openMailbox(String name) throws IOException {
         return openMailboxWith("name", name);
+    }
+
+    /** The address at which this connection's mailbox takes mail while its router is off. Null unless it has hosts. */
+    public @Nullable String drop() {
+        return drop;
     }
 
     /** Opens a destination that is used once and never published: it can start streams, and receive answers on them. */
@@ -121,7 +128,27 @@ public final class Client implements Closeable {
      * {@link Event.Closed}.
      */
     public @Nullable String deliveredAs(String stream) {
-        return inbox.deliveredAs(stream);
+        EventDetails receipt = inbox.lastReceipt(stream);
+        return receipt == null ? null : receipt.as();
+    }
+
+    /**
+     * For a stream to a drop, the time until which the message of the last {@link Event.Delivered} that was taken waits
+     * to be read. Null for any other stream, and whenever {@link #deliveredAs} is.
+     */
+    public @Nullable Instant storedUntil(String stream) {
+        EventDetails receipt = inbox.lastReceipt(stream);
+        return receipt == null ? null : receipt.until();
+    }
+
+    /** The drop of a message's sender, proven to be theirs. Null if they have none, or did not write to our drop. */
+    public @Nullable String replyTo(Event.Message message) {
+        return inbox.replyTo(message);
+    }
+
+    /** Has a sleeping router call the network now, which shows that its user is there. Other routers do nothing. */
+    public CompletableFuture<Fields> wake() {
+        return request("wake");
     }
 
     public CompletableFuture<Fields> closeStream(String stream) {
@@ -175,7 +202,7 @@ public final class Client implements Closeable {
             // It was made on the thread that reads the socket, whose stack does not say which request was refused.
             if (e.getCause() instanceof Refusal refusal) refusal.fillInStackTrace();
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-        } catch (InterruptedException _) {
+        } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
@@ -191,7 +218,9 @@ public final class Client implements Closeable {
     private String openMailboxWith(Object... fields) throws IOException {
         readsMailbox = true; // Before the first message, which another thread may take.
         var all = Stream.concat(Stream.of(fields), Stream.of("mailbox", true, "credit", MAILBOX_CREDIT));
-        return await(request("open", all.toArray())).text("address");
+        Fields reply = await(request("open", all.toArray()));
+        drop = reply.all().get("drop") instanceof String given ? given : null;
+        return reply.text("address");
     }
 
     /** Waits here rather than in the socket, where an {@code ack} that the peer needs would be stuck behind it. */
@@ -199,26 +228,26 @@ public final class Client implements Closeable {
         int size = data.length + BYTES_PER_MESSAGE;
         try {
             unanswered.add(size, !Thread.currentThread().equals(reader));
-        } catch (InterruptedException _) {
+        } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return CompletableFuture.failedFuture(new InterruptedIOException());
         }
         return request("send", fields)
-                .whenComplete((_, _) -> unanswered.remove(size))
+                .whenComplete((reply, failure) -> unanswered.remove(size))
                 .thenApply(reply -> reply.number("seq"));
     }
 
     /** A reply may lie behind all that the router has sent, so only the router can bound what waits here. */
     private void returnCredit(Event.Message taken) {
         if (creditOwed.addAndGet(taken.data().length + BYTES_PER_MESSAGE) < MAILBOX_CREDIT / 4) return;
-        var _ = request("credit", "bytes", creditOwed.getAndSet(0));
+        var unused = request("credit", "bytes", creditOwed.getAndSet(0));
     }
 
     private void write(ByteBuffer line) throws IOException {
         writing.lock();
         try {
             channel.writeAll(line);
-        } catch (IOException _) {
+        } catch (IOException e) {
             // The reading thread fails the request, after the router's last lines, which may say why it has hung up.
             if (channel.isOpen()) channel.shutdownOutput();
         } finally {
@@ -250,11 +279,9 @@ public final class Client implements Closeable {
     private void onEvent(Fields line) throws IOException {
         if ("stopped".equals(line.all().get("event"))) throw new MailboxStopped(line.text("error"), line.text("hint"));
         Event event = line.all().containsKey("event") ? Event.of(line) : null;
-        long deadline = line.all().get("deadline") instanceof Long given ? given : Long.MAX_VALUE;
-        String as = line.all().get("as") instanceof String given ? given : "acknowledged";
         try {
-            if (event != null) inbox.add(event, deadline, as);
-        } catch (InterruptedException _) {
+            if (event != null) inbox.add(event, EventDetails.of(line));
+        } catch (InterruptedException e) {
             throw new InterruptedIOException();
         }
     }

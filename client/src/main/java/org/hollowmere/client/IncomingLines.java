@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class IncomingLines {
     private static final long MAX_UNREAD_BYTES = 8 << 20;
 
-    private record Unread(Event event, long deadline, String as) {}
+    private record Unread(Event event, EventDetails details) {}
 
     private final Map<Long, CompletableFuture<Fields>> replies = new HashMap<>();
     private final Queue<Unread> events = new ArrayDeque<>();
     /** For each open stream that has one, the number of the first message that was too late to hand over. */
     private final Map<String, Long> droppedFrom = new HashMap<>();
-    /** For each open stream that has had a receipt, what its receipts stand for. */
-    private final Map<String, String> deliveredAs = new HashMap<>();
+    /** For each open stream that has had a receipt, the last one. */
+    private final Map<String, EventDetails> receipts = new HashMap<>();
+    /** For as long as the application holds the message. */
+    private final Map<Event.Message, String> sendersDrops = new WeakHashMap<>();
 
     private long unreadBytes;
     private long nextId;
@@ -42,8 +45,8 @@ final class IncomingLines {
     }
 
     /** Blocks the reading thread while too many events are unread, unless an awaited reply could be behind them. */
-    synchronized void add(Event event, long deadline, String as) throws InterruptedException {
-        events.add(new Unread(event, deadline, as));
+    synchronized void add(Event event, EventDetails details) throws InterruptedException {
+        events.add(new Unread(event, details));
         unreadBytes += size(event);
         notifyAll();
         while (unreadBytes > MAX_UNREAD_BYTES && replies.isEmpty() && end == null) wait();
@@ -63,7 +66,7 @@ final class IncomingLines {
             if (left <= 0) return null;
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, left);
-            } catch (InterruptedException _) {
+            } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
             }
@@ -75,8 +78,12 @@ final class IncomingLines {
         return droppedFrom.containsKey(stream) && seq >= droppedFrom.get(stream);
     }
 
-    synchronized @Nullable String deliveredAs(String stream) {
-        return deliveredAs.get(stream);
+    synchronized @Nullable EventDetails lastReceipt(String stream) {
+        return receipts.get(stream);
+    }
+
+    synchronized @Nullable String replyTo(Event.Message message) {
+        return sendersDrops.get(message);
     }
 
     void end(IOException cause) {
@@ -95,13 +102,15 @@ final class IncomingLines {
      * so ends the stream.
      */
     private boolean admit(Unread unread) {
-        if (unread.event instanceof Event.Delivered delivered) deliveredAs.put(delivered.stream(), unread.as);
+        if (unread.event instanceof Event.Delivered delivered) receipts.put(delivered.stream(), unread.details);
         if (unread.event instanceof Event.Closed closed) {
             droppedFrom.remove(closed.stream());
-            deliveredAs.remove(closed.stream());
+            receipts.remove(closed.stream());
         }
         if (!(unread.event instanceof Event.Message message)) return true;
-        if (System.currentTimeMillis() >= unread.deadline) droppedFrom.putIfAbsent(message.stream(), message.seq());
+        if (unread.details.replyTo() != null) sendersDrops.put(message, unread.details.replyTo());
+        if (System.currentTimeMillis() >= unread.details.deadline())
+            droppedFrom.putIfAbsent(message.stream(), message.seq());
         return !droppedFrom.containsKey(message.stream());
     }
 

@@ -131,23 +131,23 @@ public final class Json {
     }
 
     private static void write(@Nullable Object value, JsonGenerator out) throws IOException {
-        switch (value) {
-            case Map<?, ?> object -> {
-                out.writeStartObject();
-                for (Map.Entry<?, ?> field : object.entrySet()) {
-                    out.writeFieldName((String) field.getKey());
-                    write(field.getValue(), out);
-                }
-                out.writeEndObject();
+        if (value instanceof Map<?, ?> object) {
+            out.writeStartObject();
+            for (Map.Entry<?, ?> field : object.entrySet()) {
+                out.writeFieldName((String) field.getKey());
+                write(field.getValue(), out);
             }
-            case Collection<?> list -> {
-                out.writeStartArray();
-                for (Object element : list) write(element, out);
-                out.writeEndArray();
-            }
-            case Numeral(String text) -> out.writeNumber(text);
-            case Encoded encoded -> out.writeRawValue(new String(encoded.text, StandardCharsets.UTF_8));
-            case null, default -> out.writeObject(value);
+            out.writeEndObject();
+        } else if (value instanceof Collection<?> list) {
+            out.writeStartArray();
+            for (Object element : list) write(element, out);
+            out.writeEndArray();
+        } else if (value instanceof Numeral numeral) {
+            out.writeNumber(numeral.text);
+        } else if (value instanceof Encoded encoded) {
+            out.writeRawValue(new String(encoded.text, StandardCharsets.UTF_8));
+        } else {
+            out.writeObject(value);
         }
     }
 }

@@ -36,8 +36,8 @@ final class UninterruptibleSocket implements ReadableByteChannel {
             return new UninterruptibleSocket(channel, readable, writable);
         } catch (IOException e) {
             try (channel;
-                    var _ = readable;
-                    var _ = writable) {
+                    Selector first = readable;
+                    Selector second = writable) {
                 throw e;
             }
         }
@@ -79,8 +79,8 @@ final class UninterruptibleSocket implements ReadableByteChannel {
     private static void await(Selector selector) throws IOException {
         boolean interrupted = Thread.interrupted();
         try {
-            selector.select(_ -> {});
-        } catch (ClosedSelectorException _) {
+            selector.select(key -> {});
+        } catch (ClosedSelectorException e) {
             throw new AsynchronousCloseException();
         } finally {
             if (interrupted) Thread.currentThread().interrupt();

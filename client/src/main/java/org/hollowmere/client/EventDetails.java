@@ -1,0 +1,19 @@
+package org.hollowmere.client;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** What an event's line says besides the {@link Event}, whose records cannot grow without breaking record patterns. */
+record EventDetails(
+        long deadline,
+        String as,
+        @Nullable Instant until,
+        @Nullable String replyTo) {
+    static EventDetails of(Fields line) {
+        return new EventDetails(
+                line.all().get("deadline") instanceof Long deadline ? deadline : Long.MAX_VALUE,
+                line.all().get("as") instanceof String as ? as : "acknowledged",
+                line.all().get("until") instanceof Long until ? Instant.ofEpochMilli(until) : null,
+                line.all().get("reply_to") instanceof String drop ? drop : null);
+    }
+}
