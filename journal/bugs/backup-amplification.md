@@ -4,7 +4,7 @@
     Status: fixed
     Test: PeerBackupTest
 
-This is S19 of [the review](../../docs/review.md). Someone who deposited a list from an address, and then left it, could forge requests from it for five minutes, and each brought the next user of the address a packet 40 times as large.
+This is S19 of [the review](../reviews/internal-reviews.md). Someone who deposited a list from an address, and then left it, could forge requests from it for five minutes, and each brought the next user of the address a packet 40 times as large.
 A holder also sent 100 offers unasked, for a deposit of 106 bytes.
 
 **The cause.** A link's id was taken as proof that the asker receives at the address, but it proves only that it once did. A mirror's cookie lasted up to a minute.

@@ -13,7 +13,7 @@ With a new key for its relay at each start that it saw, one machine could make t
 
 Having registrars hold a new key back was rejected on paper. The match by time needs no key. Whenever a key takes effect, those who start just then are marked by it. And a small network needs a restarted relay at once.
 
-**What is inherent.** A card with a relay in a second subnet is two machines, like a guard with an endpoint. A card may be one of the far ends where the cards are most of them. [The threat model](../../docs/threat-model.md#sources-and-newsrooms) has these.
+**What is inherent.** A card with a relay in a second subnet is two machines, like a guard with an endpoint. A card may be one of the far ends where the cards are most of them. [The threat model](../../docs/threats/newsrooms.md) has these.
 
 **A second try.** The guide's list names every server, which turned the rule off, and a source dialled most of them. It now draws three cards for each visit, and avoids those and any that it has to add. The rule also holds for an unlisted server, since a router with no options visits sites too.
 If two of the three are dead, a start takes 2 s longer.

@@ -11,7 +11,7 @@ Eight older fixes and nine rules of congestion control had no test that failed w
 | The last chunk of a slow upload (`787da4f0`) | `UploadTest` | The wait from the first receipt |
 | [The doubled tip](../decisions/newsroom-fault-search.md) | `SendingAgainTest` | Keeping the files' key after a doubt |
 | The colleague's reply, in the same file | `ConversationTest` | Fetching again in `HostSync` when the week has changed |
-| [Finding 8](../../docs/review.md): a useless key does not count against the guard | `DeadChoiceTest` | All hops were blamed again |
+| [Finding 8](../reviews/internal-reviews.md): a useless key does not count against the guard | `DeadChoiceTest` | All hops were blamed again |
 | Finding 33: guards are never reflectors | `GuardsAreNoReflectorsTest` | Guards were dialled as floodfills are |
 | [Bug 17](../measurements/sim-fault-search.md): a quorum of suspected replicas is sent the whole record | `CongestedRequestsTest` | That sending |
 | Bug 18: a stuck message looks its peer up every 5 s | `RestingLeasesTest` | That lookup. **The cure itself [hardly worked](stuck-message-no-lookup.md)** |

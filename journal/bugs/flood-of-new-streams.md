@@ -32,7 +32,7 @@ That replaces the rules for raising and lowering the effort. To outbid an honest
 - An honest crowd pays its way past the share until the price has risen beyond it, so its overload lasts some seconds longer. Those who are refused have then worked for 9 to 35 s, and were refused in 9 s before.
 - The effort may be up to 28. Older routers reject a lease set with more than 20.
 
-**What remains by nature.** Whoever has the hashes of some hundreds of honest senders cannot be told from them. [The threat model](../../docs/threat-model.md#floods) has the figures; a graphics card is enough.
+**What remains by nature.** Whoever has the hashes of some hundreds of honest senders cannot be told from them. [The threat model](../../docs/threats/floods.md) has the figures; a graphics card is enough.
 
 **Rerun.** Simulated, one run: `strangers.json --routers 1000 --duration 20 --set traffic.messages_per_router_minute=288` fails 959 of 86,657 messages, all with `peer_full`, against [1,280](idle-streams.md). Larger crowds were not run.
 

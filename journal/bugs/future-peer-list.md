@@ -5,7 +5,7 @@
     Test: FutureListTest
 
 A stranded router followed a list that was dated ten years ahead. Such a list was also the newest for ever, and so the one left with nearly every holder. One bootstrap peer's key thus chose all peers of a wiped router.
-This is S25 of [the review](../../docs/review.md).
+This is S25 of [the review](../reviews/internal-reviews.md).
 
 **The cause.** A list's date had a lower bound and no upper one, and a holder that no list named got the newest.
 

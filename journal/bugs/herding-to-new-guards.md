@@ -4,7 +4,7 @@
     Status: fixed
     Test: HerdingTest, GuardSetTest
 
-This also covers findings 11 and S28 of docs/review.md.
+This also covers findings 11 and S28 of journal/reviews/internal-reviews.md.
 
 **How it showed.** With sixty honest relays full and three hostile ones accepting, 11 of 20 sources had a tunnel of three hostile hops within 45 s. They tried up to 18 guards.
 

@@ -18,7 +18,7 @@ An ignored lease is forgotten, so the stream stays stuck even if the two come to
 **A half cure that was undone.** `RouteSelector` kept an ignored lease, and took it once the gateway had lost a guard's role. The argument was that the peer could get the same by sending the lease again.
 
 **Attacked.** A second reader found that it could not always. A router's roles also move while its own line is down, when no peer can reach it. A lease that was taken then stayed in use after the role had come back.
-So a caller could name a suspected guard beforehand, and later tell from the answers whether it is one. That widened [finding 30 of the review](../../docs/review.md).
+So a caller could name a suspected guard beforehand, and later tell from the answers whether it is one. That widened [finding 30 of the review](../reviews/internal-reviews.md).
 
 - Over fake tunnels, the responder sent to a gateway with a guard's role after such an outage in 20 of 20 seeds, and in none without the half cure. `QuietStreamTest` now has that case.
 - Whole routers in virtual time were cut off for 12 to 100 s. In 3 of 18 outages of listed routers, one of their own guards lacked its role only while the line was down. In 36 outages of unlisted servers none did.

@@ -31,7 +31,7 @@ Merely counting votes had been rejected before: a mark that answers half of the 
 ## What is inherent
 
 A floodfill that is announced to all, or to a large part, reaches routers that start just then sooner than others. With no consensus, some routers always know more than others.
-Only a card or a guard can tell which, and it can already [match the time](../../docs/threat-model.md#sources-and-newsrooms) of a start with the lookup that follows.
+Only a card or a guard can tell which, and it can already [match the time](../../docs/threats/newsrooms.md) of a start with the lookup that follows.
 
 ## The cost
 

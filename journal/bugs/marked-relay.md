@@ -37,7 +37,7 @@ from 7% to 23%. A median join took 2.6 s instead of 2.0, and the slowest router 
 
 ## What is left
 
-Two subnets can still mark a relay, and a floodfill can match a router's start with a new tunnel by time. [The threat model](../../docs/threat-model.md#an-attacker-who-runs-floodfills) has both.
+Two subnets can still mark a relay, and a floodfill can match a router's start with a new tunnel by time. [The threat model](../../docs/threats/floodfills.md) has both.
 Lists that a destination fetches through its tunnels need no second opinion, since the floodfill does not know who asks.
 
 ## What was run

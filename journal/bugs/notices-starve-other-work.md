@@ -10,4 +10,4 @@
 
 **Cure.** A session's job keeps its turn, and a new one goes last. Work also stops when a stream ends, where it went on while the stream lingered; that part has no test.
 
-**Cost.** A new puzzle waits 5 ms for each that is being solved. Only virtual time was run. A peer can still keep its caller working, as a crowded honest one must be able to; [the threat model](../../docs/threat-model.md#floods) has what that costs.
+**Cost.** A new puzzle waits 5 ms for each that is being solved. Only virtual time was run. A peer can still keep its caller working, as a crowded honest one must be able to; [the threat model](../../docs/threats/floods.md) has what that costs.

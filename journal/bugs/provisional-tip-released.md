@@ -7,7 +7,7 @@
 If a host comes back with a disk from before a journalist and another host were removed, and that removed host answers while the present ones are down, the removed journalist can fetch a tip that was sent meanwhile. The source was warned that the list
 could name someone who has left, unless the removed host answered them too.
 
-This is S31 of [the review](../../docs/review.md). `aRemovedHostCannotReleaseAProvisionalTipToThem` shows it.
+This is S31 of [the review](../reviews/internal-reviews.md). `aRemovedHostCannotReleaseAProvisionalTipToThem` shows it.
 
 **Why no fix is possible.** The restored host, the source and the removed host all hold a roster that is validly signed and in date, and every host that it names has answered. That is exactly what they would see if nothing had been changed, so no rule at
 any of them can refuse the one and allow the other. A fix would need something that survives the disk.

@@ -19,7 +19,7 @@ With `--max-addresses 0` any number share, as before. So they do with `--public-
 
 **Cost.** A fourth site, mailbox or SAM session needs the option, and a fifth a larger heap or 0. An address has about 6 MB for handshakes, where it could have 20, and two thirds of the windows. Unpublished destinations have half of the streams.
 
-**Elsewhere.** [Unpublished destinations still share](visitors-share-memory.md). [Restarts, guards and the line](../../docs/threat-model.md#two-destinations-on-one-router) link any two, though more slowly, and so do the queues to a disk or an application that is behind.
+**Elsewhere.** [Unpublished destinations still share](visitors-share-memory.md). [Restarts, guards and the line](../../docs/threats/traffic.md#two-destinations-on-one-router) link any two, though more slowly, and so do the queues to a disk or an application that is behind.
 
 **The test** of three addresses now has the shipped heap, since one of 64 MB holds a single part. The earlier test is kept unchanged, for the open bug. The attack was not run on real processes.
 One run of `record unlisted` failed because its routers want five addresses and were allowed four: whichever opened last after a restart was refused, once a mailbox. So the limit must cover all that a router hosts, and a number that the heap cannot hold now stops the start.

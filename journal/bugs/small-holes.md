@@ -4,7 +4,7 @@
     Status: fixed
     Test: HoardingTest, CrowdTest, NegativeCacheTest
 
-The numbers are those of [the review](../../docs/review.md). Each hole is mended, has a file of its own, or is shown here not to be serious.
+The numbers are those of [the review](../reviews/internal-reviews.md). Each hole is mended, has a file of its own, or is shown here not to be serious.
 
 | hole | state |
 | --- | --- |
@@ -28,6 +28,6 @@ The cost is that whoever fills that table turns negative caching off at that rep
 
 **36.** The review found by reading that about nine subnets fill the room that a gateway keeps for light senders. `CrowdTest` now sends noise from 12 and from 48 subnets, at about 500 datagrams a second for each lease, which is more than the gateways'
 lines carry. Every first contact is delivered, with no change to the code. A gateway cannot know more of a sender than its subnet, so a still wider flood is a crowd that outruns the tunnels. It must keep sending at that rate,
-and [the threat model](../../docs/threat-model.md#floods) lists it with other floods of bandwidth.
+and [the threat model](../../docs/threats/floods.md) lists it with other floods of bandwidth.
 
 **Attacked.** A second reader agrees about 36, by reading: a gateway must not know who sends, so a flood from more subnets cannot be told from a crowd. The test has only short first messages. The other rows were not examined again.

@@ -31,7 +31,7 @@ A desk whose cards and guards have all gone waits 2 s and then dials its saved p
 ## What is left
 
 A card or a guard sees the source's address, and can match times with a host or a floodfill of the same owner. A card that is a floodfill gets a lookup when the others fail.
-Somebody must see the address, so [the threat model](../../docs/threat-model.md#sources-and-newsrooms) says who.
+Somebody must see the address, so [the threat model](../../docs/threats/newsrooms.md) says who.
 
 ## Tests that changed
 

@@ -11,7 +11,7 @@
 
 **The cost.** Sources in one subnet share 2 MB at each card, and then 8 KB a second, which is about one start in ten seconds (arithmetic). A proxy keeps 256 calls open instead of 1,024.
 
-**What is left.** Many subnets can still use up a router's answers, and honest proxies count as many. [The threat model](../../docs/threat-model.md#floods) says so.
+**What is left.** Many subnets can still use up a router's answers, and honest proxies count as many. [The threat model](../../docs/threats/floods.md) says so.
 
 **What was run.** The three tests failed before. Nothing was run on real processes.
 

@@ -4,7 +4,7 @@
     Status: fixed
     Test: UninvitedPeersTest
 
-Three floodfills that were on no list dialled a starting router. After 4 s it was ready, with only their relays, and a clock that was an hour wrong. This is also finding 17 of [the review](../../docs/review.md).
+Three floodfills that were on no list dialled a starting router. After 4 s it was ready, with only their relays, and a clock that was an hour wrong. This is also finding 17 of [the review](../reviews/internal-reviews.md).
 
 **The cause.** Any caller became an introducer while there were under nine, and a floodfill that called went into an empty table. Only the first router of a network needs that.
 

@@ -11,7 +11,7 @@ Someone whom one router has called from three unpublished destinations, as when 
 **Why they have no parts.** A destination needs 16 MB for messages, and the SOCKS proxy keeps 24. Parts that are borrowed or resized show as much as a pool does.
 
 **To try next.** A destination of the proxy sends only the short messages of byte streams, and accepts no stream. It could have limits of about 1 MB, and so a fixed part, if both ends knew of the smaller limit: a sender now assumes that 3 MB of a stream fit.
-Its windows would shrink too. [The line and the CPU](../../docs/threat-model.md#two-destinations-on-one-router) would still link it, with noise.
+Its windows would shrink too. [The line and the CPU](../../docs/threats/traffic.md#two-destinations-on-one-router) would still link it, with noise.
 
 **Attacked.** A second reader worked that idea through, and did not build it. Whatever is done when the pool is full, those who filled it can see, so the only cure is a limit for each destination of a 25th of the pool: about 0.7 MB in each direction.
 That takes more than scaling the four limits of `MemoryBudget`. One message may pass a limit by 1 MiB, each destination has 2 MiB of overflow memory, and the windows and sockets of `Quota` are shared too. Downloads would get a third of their window.

@@ -4,7 +4,7 @@
     Status: fixed
     Test: WatchingEndpointTest
 
-This is finding 13 of docs/review.md.
+This is finding 13 of journal/reviews/internal-reviews.md.
 
 **How it showed.** Ten pairs of published addresses wrote to each other for 20 minutes among 60 routers. Endpoints learnt all ten pairs, with no wrong one.
 

@@ -104,4 +104,5 @@ Written by `scripts/journal-index`.
 - [What an ordinary router spends, and where a third of its bytes went](upkeep.md)
 - [Finding out what the uplink carries](uplink-capacity.md)
 - [When a popular destination dies](vanished-destinations.md)
+- [How a server tells its visitors apart](visitors-of-a-site.md)
 - [Writing to one host](writing-to-one-host.md)

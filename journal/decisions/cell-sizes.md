@@ -51,7 +51,7 @@ I had expected one size to hide more. It does not: the number of cells in a burs
 message shows which is which. Inbound tunnels were not measured.
 
 **Choice: three sizes.** They beat every single size on bytes, and tell a guard about as much as cells of Tor's size would. A fourth saves under 3%
-and tells half a bit more. The price against the old format is real, and is in [the threat model](../../docs/threat-model.md#what-cell-sizes-tell).
+and tells half a bit more. The price against the old format is real, and is in [the threat model](../../docs/threats/traffic.md#what-cell-sizes-tell).
 
 **A mistake.** At first the largest inward cell was the 1,006 bytes that the longest parcel needs. `FloodTest` then failed, with a p99 of 905 ms against 380:
 credit counts cells, and a busy gateway could pack three 256-byte parcels into one where it had packed four. So inward there is a fourth size, used only for several parcels.

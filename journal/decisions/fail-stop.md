@@ -4,7 +4,7 @@
 
 **The problem.** The event loop caught every unchecked exception, counted it and went on. Nothing was rolled back. The link had
 already recorded the packet, so the rest of its frames were acknowledged and lost, and a timer that threw before setting itself
-again never fired. It was found by reading (finding 26 of [the review](../../docs/review.md)). The reason for going on had been that
+again never fired. It was found by reading (finding 26 of [the review](../reviews/internal-reviews.md)). The reason for going on had been that
 a bug which a packet can reach should not switch routers off. But the promises are argued for routers that run correctly or stop,
 and for no third kind.
 

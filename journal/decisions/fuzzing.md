@@ -32,7 +32,7 @@ session. Random bytes reach none of it, so a count of inputs would prove nothing
 | `garlic` | 10,000,000 | 462 | | `saved-peers` | 10,000,000 | 1,218 |
 
 None failed. **One bug was found**, in a trial run before these, by `streams` after 67,026 inputs: a lease that names one gateway at two
-endpoints ([finding 7](../../docs/review.md)). That target was written with the bug already suspected from reading.
+endpoints ([finding 7](../reviews/internal-reviews.md)). That target was written with the bug already suspected from reading.
 
 ### After the review's fixes
 
@@ -78,5 +78,5 @@ The last took millions, so a bug that needs two such steps could well have been 
 - The limit on allocation failed five targets at once, by up to 917 MB. It was Jazzer instrumenting classes, so an input that loads one is excused.
 - Jazzer's `--coverage_report` said that `network` never made a lookup. The routers' own counters showed up to 263 in one life, so the report is not quoted.
 - The runs above had 9 routers in `network` and `frames`, 3 of them floodfills. After a later change to `core`, a destination there never became
-  ready ([finding 27](../../docs/review.md), since mended).
+  ready ([finding 27](../reviews/internal-reviews.md), since mended).
 - `fuzz/run keep` does not finish if a fuzzer is still changing the same corpus.

@@ -6,7 +6,7 @@ Everything here is simulated or in virtual time, except where it says real proce
 
 ## A link that closed twice
 
-A review stopped a real router with 97 KB ([S1](../../docs/review.md#the-router-under-attack)). The fuzzer had missed it, since its target wrote raw bytes, 32 packets at most, and the
+A review stopped a real router with 97 KB ([S1](../reviews/internal-reviews.md#the-router-under-attack)). The fuzzer had missed it, since its target wrote raw bytes, 32 packets at most, and the
 attack needs 32 moves in a row, each with a token that the victim has just drawn. The new target, `link-sequences`, writes only well-formed packets, reads the victim's tokens and
 numbers, and can repeat its last few steps. It also checks more than the absence of a crash: each link closes once, nothing is left in the table, and an honest link still works.
 

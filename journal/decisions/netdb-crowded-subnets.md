@@ -57,4 +57,4 @@ With two ranges among 800 routers, 21 relays were promoted and none failed. But 
 
 **What it costs.** Twice as many relays are in use, so fewer tunnels share each link. In plain `real-lines` at 1,000 routers, packets rose from 52.2 to 55.1 a router a second, nearly all of it keepalives,
 bytes by 2%, and an ordinary router's heap from 384 to 483 kB, while the busiest floodfill fell from 4.8 to 2.5 times the mean. Servers in crowded ranges still stand mostly idle.
-A stranger can now rent beside honest routers and share their part, where before it got nothing while the first of them lived: [the threat model](../../docs/threat-model.md#an-attacker-who-runs-floodfills) has the figures.
+A stranger can now rent beside honest routers and share their part, where before it got nothing while the first of them lived: [the threat model](../../docs/threats/floodfills.md) has the figures.

@@ -19,7 +19,7 @@ only need to answer first. Floodfills that a bootstrap peer invents were confirm
 One liar can still get an invented relay drawn (`InventedRelaysTest`, 1 of 20 other seeds), probably by leaving honest relays out, which raises the limit on unconfirmed ones. `05638e8d` gave relays that only one list names a limit of their own.
 That passed the seed, but six newcomers among 80 routers then counted 64 to 76 of them, where they had counted 71 or more, so it was removed. Doubting a relay only when another of its registrars has answered without it has not been tried.
 
-Promotion had a similar fault ([S15](../../docs/review.md#what-changed-in-the-router)): the number wanted followed the floodfills that a stranger started. It now stops at a quarter of the relays' subnets.
+Promotion had a similar fault ([S15](../reviews/internal-reviews.md#what-changed-in-the-router)): the number wanted followed the floodfills that a stranger started. It now stops at a quarter of the relays' subnets.
 Letting promoted floodfills be guards would have removed the gain altogether, but guards are given no records, so most replicas of a small network would be skipped.
 
 ## A wiped router behind NAT

@@ -3,7 +3,7 @@
 *Begun on 2027-01-04, at `d8874b3`. [The glossary](../../docs/glossary.md#older-words) has today's names for its terms.*
 
 **Problem.** A full floodfill turned new keys away, and every key is new at midnight. 140 renewals a second, of 200 bytes each, were enough to keep
-8,192 places taken (finding 4 of [the review](../../docs/review.md)).
+8,192 places taken (finding 4 of [the review](../reviews/internal-reviews.md)).
 
 **Options.** Only the last was built. The figures are arithmetic, for each floodfill.
 

@@ -97,7 +97,7 @@ a tip was sealed to one journalist although three others were ready. The receipt
 
 | test | as strict? |
 | --- | --- |
-| The judge's new rule `LOSS`, and provisional tips | Yes, for all that was judged before. A provisional tip need not be sealed to every journalist, but only sources who agreed may send one, and the other half are judged as before. The new rule has three weaknesses: "has not caught up" counts as a warning of loss; one restart excuses "may have lost"; and nothing checks that this warning clears. It also assumes that every warning is read, so it did not find [P10](../../docs/review.md#the-newsroom-under-faults-and-attack). |
+| The judge's new rule `LOSS`, and provisional tips | Yes, for all that was judged before. A provisional tip need not be sealed to every journalist, but only sources who agreed may send one, and the other half are judged as before. The new rule has three weaknesses: "has not caught up" counts as a warning of loss; one restart excuses "may have lost"; and nothing checks that this warning clears. It also assumes that every warning is read, so it did not find [P10](../reviews/internal-reviews.md#the-newsroom-under-faults-and-attack). |
 | `Judge.canTellFromCount` | As strict as at `7d5b5f7f`, which never failed such a case. **It is less strict than the first `LOSS`, and was narrowed after seeds had failed.** The sentence that it accepts is shown on every complete visit, so it is no alarm. It is true, it applies only when every earlier tip is gone, and nothing stored could then show more. |
 | `InboxTest`, `SealedLetterTest`, `VectorsTest` | Yes. Every assertion remains, and the notice must now outlast a failed download. The vectors were generated again by the code, so they only detect later changes. |
 | `GuidesIT` | Yes. Each port is replaced by the same free one throughout a guide, so a guide that names two different ports for one service still fails. |

@@ -5,7 +5,7 @@
 ## The problem
 
 Under one fault at a time the newsroom lost nothing. Under two it said things that were false: "There are no replies yet", "yours was not sent",
-"The hosts have erased it too". [The review](../../docs/review.md#the-newsroom-under-faults-and-attack) lists them as P1 to P7 and N14. They had one
+"The hosts have erased it too". [The review](../reviews/internal-reviews.md#the-newsroom-under-faults-and-attack) lists them as P1 to P7 and N14. They had one
 cause. A reader took any answer as the truth, though a host that has just started cannot know whether its disk is old. Besides that, a stranger or
 one hostile host could keep tips from every desk for almost nothing (S2 to S4).
 

@@ -20,7 +20,7 @@ The router must authenticate somebody, and its destinations' keys are the only s
 | Write live peers into the bootstrap file | It passes only because the scenario spares that file. Not built |
 | Each holder keeps a voucher for itself alone | A hostile holder need only outwait the honest ones to be the router's sole source. Not built |
 | A sealed list with every peer | Any relay could then tie a stolen key to an IP address. Not built |
-| **A sealed list with the guards**, who can already confirm an address by timing | Built. [The threat model](../../docs/threat-model.md#peer-backups) has the price |
+| **A sealed list with the guards**, who can already confirm an address by timing | Built. [The threat model](../../docs/threats/floodfills.md#peer-backups) has the price |
 
 The router asks, and the holder does not push. A holder learns of a silent death only after 28 s, by when a NAT has forgotten; but its keepalives come every 3 s, and
 the router can answer those. Four guards all die with half of a small network a few times in a hundred, by arithmetic, so such networks use ten more holders.

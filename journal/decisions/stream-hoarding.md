@@ -2,7 +2,7 @@
 
 *Begun on 2027-01-04, at `259cbb9`. [The glossary](../../docs/glossary.md#older-words) has today's names for its terms.*
 
-**The problem.** Finding 3 of [the review](../../docs/review.md). A message took its whole size at its first piece, so 22 parcels a minute claimed all
+**The problem.** Finding 3 of [the review](../reviews/internal-reviews.md). A message took its whole size at its first piece, so 22 parcels a minute claimed all
 of a destination's memory.
 
 **What must not happen.** A sender never repeats a piece that was acknowledged, so a receiver cannot drop one and go on. Memory comes back in

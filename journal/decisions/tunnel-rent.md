@@ -3,7 +3,7 @@
 *Begun on 2027-01-04, at `d8874b3`. [The glossary](../../docs/glossary.md#older-words) has today's names for its terms.*
 
 **Problem.** A build of some 400 bytes held a reservation at three relays for ten minutes. So about a hundred bytes a second kept a relay's 512
-places taken, and at 8 Mbit/s twenty busy tunnels did as much (finding 2 of [the review](../../docs/review.md)).
+places taken, and at 8 Mbit/s twenty busy tunnels did as much (finding 2 of [the review](../reviews/internal-reviews.md)).
 
 **Options.** Only the last was built. The figures are arithmetic, for each relay that is kept full.
 

@@ -2,7 +2,7 @@
 
 *Begun on 2027-01-04, at `cfa9a92`. [The glossary](../../docs/glossary.md#older-words) has today's names for its terms. The code that it describes is gone: [relay roles](relay-roles.md) replaced it.*
 
-**The problem.** Finding 1 of [the review](../../docs/review.md). No parcel may go to a hop of the tunnel that carries it, or of the one that it asks to be answered
+**The problem.** Finding 1 of [the review](../reviews/internal-reviews.md). No parcel may go to a hop of the tunnel that carries it, or of the one that it asks to be answered
 through, and a peer chooses where parcels go. So it could name each subnet in turn, and see a tunnel drop out of the offer. `GuardProbeTest` does that to whole routers, and
 shows two more ways: by a relay's identity beside any address, and from a machine next to the relay, which also sees silence and which endpoint answers.
 
@@ -47,4 +47,4 @@ inner ring's 626, since an endpoint sends parcels, which are mostly shorter than
   floodfills is the one measure that all have. They prefer rings from 16 on, so that a network can lose half its floodfills without one router refusing another's leases.
 - A peer can still find the /24s of a destination's far ends, and so make it replace one when all are in the same place.
 - A floodfill in the /24 of a hop can tell that it is.
-- An attacker can choose its ring: see [the threat model](../../docs/threat-model.md#an-attacker-who-runs-relays).
+- An attacker can choose its ring: see [the threat model](../../docs/threats/relays.md).

@@ -75,7 +75,7 @@ With both mended (`69d09e57`), three of the runs above were repeated, and **two 
 | `chaos`, seed 813 | 2.14 | **26**, all `not_found` | 2.17; 7 |
 | `crowd`, seed 813 | 1.07 | 0 | 1.14; 0 |
 
-The other rows above were not run again after these two changes and one to [peer backups](../../docs/review.md#what-changed-in-the-router).
+The other rows above were not run again after these two changes and one to [peer backups](../reviews/internal-reviews.md#what-changed-in-the-router).
 
 ## The fault search
 

@@ -37,6 +37,7 @@ Written by `scripts/journal-index`.
 - [Tests that could fail now and then](flaky-tests.md)
 - [Another attempt to silence a router from one machine](floods-second-attempt.md)
 - [A third attempt to stop or silence a router](floods-third-attempt.md)
+- [Internal reviews of the protocol and the newsroom](internal-reviews.md)
 - [Checks of every promise, on real processes](promise-checks.md)
 - [A second reader](second-reader.md)
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)

@@ -7,7 +7,7 @@ Twenty relays, two newsroom hosts with no options but their keys, and a source r
 | one machine that is | against | outcome |
 | --- | --- | --- |
 | any relay or floodfill | `tip send`, three times | Nothing. Only the cards and three guards got a packet |
-| a card or a guard | the same | It sees the source start, and must [match the time](../../docs/threat-model.md#sources-and-newsrooms) by a second role. With every server on the list, most relays were cards: [mended](../bugs/card-as-far-end.md) |
+| a card or a guard | the same | It sees the source start, and must [match the time](../../docs/threats/newsrooms.md) by a second role. With every server on the list, most relays were cards: [mended](../bugs/card-as-far-end.md) |
 | a stranger that scans ports | a host's restart | **Found it**, three times of three: [mended](../bugs/scanner-sees-restarts.md) |
 | any relay | a host whose line fails for 40 s | **All saw it come back**: [partly mended](../bugs/stand-ins-unmask.md) |
 | a floodfill that spoils its answers | a desk or a host, in virtual time | **The victim dialled its saved peers**: [mended](../bugs/stand-ins-unmask.md) |

@@ -17,7 +17,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Test;
 
-/** S25 of docs/review.md. */
+/** S25 of journal/reviews/internal-reviews.md. */
 class FutureListTest {
     private final VirtualNetwork network = new VirtualNetwork(4, 10);
 

@@ -55,7 +55,7 @@ class NeighboursTest {
     private final App second = shared.host();
     private final App prober = network.relays.getLast().host();
 
-    /** Anything added to this list is a possible leak, and belongs in docs/threat-model.md. */
+    /** Anything added to this list is a possible leak, and belongs in docs/threats/traffic.md. */
     @Test
     void theyShareOnlyTheirGuardsTheirMemoryAndTheirViewOfOtherRouters() throws Exception {
         for (App app : List.of(first, second)) {

@@ -25,7 +25,7 @@ import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The figures of docs/threat-model.md on who holds an address's record, from the shipped table and daily keys. */
+/** The figures of docs/threats/floodfills.md on who holds an address's record, from the shipped table and daily keys. */
 @Tag("slow")
 class EclipseTest {
     private static final int FLOODFILLS = 2_400;

@@ -13,7 +13,7 @@ import org.hollowmere.core.router.VirtualNetwork;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Finding 17 of docs/review.md: floodfills that are on nobody's bootstrap list dial a router that is starting. */
+/** Finding 17 of journal/reviews/internal-reviews.md: floodfills that are on nobody's bootstrap list dial a router that is starting. */
 class UninvitedPeersTest {
     private static final long HOUR = 3_600_000;
 

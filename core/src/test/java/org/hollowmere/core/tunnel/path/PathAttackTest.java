@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The figures of docs/threat-model.md on who gets into tunnels. The shipped {@link GuardSet} and {@link PathSelector} make
+ * The figures of docs/threats/relays.md on who gets into tunnels. The shipped {@link GuardSet} and {@link PathSelector} make
  * every choice, but no packet is sent: an attacker who knows each whole path decides whether it gets built.
  */
 @Tag("slow")

@@ -1,11 +1,13 @@
-# A review of the protocol
+# Internal reviews of the protocol and the newsroom
+
+Each row is as it stood when it was written, and many of the fixes have since been replaced. [The threat model](../../docs/threat-model.md) has what is still open.
 
 **This is an internal review, not a professional audit.** One reader, who wrote none of the code, spent under an hour on the
-[protocol's chapters](protocol.md) and then on all of `core`, at commit `6e0be6d`. Nothing was proved. Of the daemon, only the event loop
+[protocol's chapters](../../docs/protocol.md) and then on all of `core`, at commit `6e0be6d`. Nothing was proved. Of the daemon, only the event loop
 and the parsers were read. Expect an audit to find more.
 
 *Shown* means that the attack, or its essential step, was run. *Read* means that it follows from the code, and was not tried.
-Findings that [the threat model](threat-model.md) had already are listed too, so that this list is whole.
+Findings that [the threat model](../../docs/threat-model.md) had already are listed too, so that this list is whole.
 
 | severity | meaning |
 | --- | --- |
@@ -18,12 +20,12 @@ Findings that [the threat model](threat-model.md) had already are listed too, so
 
 | | severity | finding | fix |
 | --- | --- | --- | --- |
-| 1 | high, shown | **A peer could find the subnets of a destination's guards.** It named a gateway in each subnet in turn, and saw which tunnel was then missing from the offer, or which endpoint answered. It needed no relay, and 20 probes of 20 were right. | Guards and middle hops come from one public [ring](../journal/decisions/tunnel-rings.md) of subnets, and gateways from the other (`GuardProbeTest`). **Only from 48 floodfills up**: see 30. |
+| 1 | high, shown | **A peer could find the subnets of a destination's guards.** It named a gateway in each subnet in turn, and saw which tunnel was then missing from the offer, or which endpoint answered. It needed no relay, and 20 probes of 20 were right. | Guards and middle hops come from one public [ring](../decisions/tunnel-rings.md) of subnets, and gateways from the other (`GuardProbeTest`). **Only from 48 floodfills up**: see 30. |
 | 2 | high, shown | **Idle tunnels could use up every relay.** A reservation cost nothing and lasted ten minutes, so 512 idle tunnels, or twenty *busy* ones, made a relay refuse everyone. | A relay that is short takes back tunnels that carry less than a full cell in 20 s and answer no keepalive request, and keeps half of its room for the smallest class (`SquatterTest`). But see 28. |
-| 3 | high, shown | **A few datagrams a minute kept long messages from a destination.** A message took its whole size from its first fragment, so 22 that were never finished claimed all 7 MiB. | Streams that fall behind [give their memory back](../journal/decisions/stream-hoarding.md) (`SlowSenderTest`). But see 31. |
+| 3 | high, shown | **A few datagrams a minute kept long messages from a destination.** A message took its whole size from its first fragment, so 22 that were never finished claimed all 7 MiB. | Streams that fall behind [give their memory back](../decisions/stream-hoarding.md) (`SlowSenderTest`). But see 31. |
 | 4 | high, shown | **Full floodfills kept an address from publishing.** One with 8,192 records turned new keys away, anyone can make keys, and every key is new at midnight. | In half of the room, a newcomer unseats a record at random (`JunkTest`). What is left is a flood, as in 18. |
-| 26 | low, shown | **If `core` threw, the daemon went on half-updated**, with acknowledged frames lost and timers that never fired again. | The process [exits, and its supervisor restarts it](../journal/decisions/fail-stop.md) (`FailStopIT`). |
-| 32 | high in a small network, shown | **A few hostile floodfills could talk a router's estimate of its line down**, by reporting losses, and so make it refuse every build. | Losses no longer lower it. A packet train does, but only by the least spread that [four reflectors](protocol/links.md#the-uplink) see, so one honest one that answers refutes the rest (`CapacityEstimatorTest`). With a share `f` of floodfills hostile, about `f`⁴ of routers can still be talked down, for up to ten minutes. |
+| 26 | low, shown | **If `core` threw, the daemon went on half-updated**, with acknowledged frames lost and timers that never fired again. | The process [exits, and its supervisor restarts it](../decisions/fail-stop.md) (`FailStopIT`). |
+| 32 | high in a small network, shown | **A few hostile floodfills could talk a router's estimate of its line down**, by reporting losses, and so make it refuse every build. | Losses no longer lower it. A packet train does, but only by the least spread that [four reflectors](../../docs/protocol/links.md#the-uplink) see, so one honest one that answers refutes the rest (`CapacityEstimatorTest`). With a share `f` of floodfills hostile, about `f`⁴ of routers can still be talked down, for up to ten minutes. |
 | 33 | medium, shown | One hostile floodfill learned whether another hosted a destination, since guards were asked about the line first. | Guards are never reflectors. `GuardsAreNoReflectorsTest`. |
 | 5 | critical, shown | **Anyone could exhaust a router's heap.** Each link's queue was bounded, but not their sum, and a queued frame takes 1.2 KB however short it is. 900 links that sent 256 `PING`s each and acknowledged nothing, 3.8 MB in all, ended a real router with `OutOfMemoryError`. Cells full of tiny datagrams, for a slow gateway, led to the same place. | All links together hold at most 49,152 frames (`AttackTest`). The same attack leaves the router running. |
 | 6 | high, shown | **A nonce was reused.** A build's answer was sealed with the build key and nonce 1, and a replayed build was refused under the same pair. The previous hop could XOR the two, and so read a gateway's lease id: that tells a middle hop whose tunnel it is in. Two tags under one Poly1305 key would also have let it forge the answer, and put a lease id of its own into the victim's lease set. | Each answer has a salt, and a key of its own (`AbusedRelayTest`). |
@@ -45,7 +47,7 @@ Findings that [the threat model](threat-model.md) had already are listed too, so
 | 13 | medium, read | **One relay can learn who talks to whom, by address.** A loop shows an endpoint the owner's own lease, and a return address shows it to a floodfill. Whoever knows both addresses then sees one write to, or look up, the other. Promise 2 is about routers, and holds. A throwaway address is not exposed. |
 | 14 | medium, read | **Builds and floodfill requests have no forward secrecy** against the neighbour that carried them. A guard that keeps the builds that it passed on, and later gets the middle hop's identity key, learns the far end. Cells stay secret. |
 | 16 | medium, read | **Places can be planned.** Every future day's blinded key follows from the address, and a place from the subnet. Whoever can rent in many subnets picks the nearest for each day. |
-| 17 | medium, read | A router with fewer than nine introducers adds any that dials it with a router info, and may ask those for the time and the table while it starts. One hostile contact card learns where to dial, so a *short* bootstrap list can be outvoted. Only a founding floodfill needs this, but refusing them would not be enough: with fewer than eight introducers it also asks those in its table, which the same peer helps to fill. Since [mended](../journal/bugs/uninvited-peers.md). |
+| 17 | medium, read | A router with fewer than nine introducers adds any that dials it with a router info, and may ask those for the time and the table while it starts. One hostile contact card learns where to dial, so a *short* bootstrap list can be outvoted. Only a founding floodfill needs this, but refusing them would not be enough: with fewer than eight introducers it also asks those in its table, which the same peer helps to fill. Since [mended](../bugs/uninvited-peers.md). |
 | 18 | low, read | Anyone with a true address can spend the 3,000 requests a second that a floodfill reads, and from a forged one the two thirds that early lookups use. `FETCH` is taken from anyone, which gives no more than a lookup does. (`PUSH` no longer is: `PosingTest`.) |
 | 19 | low, read | A hop that restarts forgets the builds that it has seen, and one that is unsure of the time checks no minute. A replay then reaches the next hop as the same bytes. Refusing builds for the two minutes in question would break promise 4 in a small network. |
 | 22 | low, read | One identity key signs router infos, and in its X25519 form serves links, builds and envelopes. The labels differ and no attack is known, but the proofs for Noise do not cover it. Builds and envelopes leave the recipient's key out of the derivation. |
@@ -53,13 +55,13 @@ Findings that [the threat model](threat-model.md) had already are listed too, so
 | 24 | low, read | Reply keys, and a hop's build key, are dropped but not overwritten; hop keys and ephemeral secrets now are, though the collector may have left copies. An early key lives for up to 36 hours. Only garlic resists a quantum computer. |
 | 25 | low, read | A peer can find a destination's network time to a few milliseconds, by trying deadlines or leases' expiries. That is the same for all destinations on a router. A secret offset for each would not hide that they move together. |
 | 28 | medium, read | **Reservations can still be used up by an attacker who uses them** as little as an idle destination does: about 7 KB a second for each relay, which is sixty times what it was. One home line could do that to a network of a hundred. It can hold the half that large tunnels may take for far less; destinations then get small ones, which borrow. |
-| 29 | low, read | Only what goes to an address that has *not* answered is paid for. A relay can be sent a floodfill's reply of up to three times the lookup, and a forged source gets up to three times what it sent. Whoever uses up a router's [budget for unpaid dials](protocol/links.md#dials-for-strangers) makes its new links a round trip slower. Routers also dial, unpaid, the router infos that a floodfill invents. |
-| 30 | low (was high in a small network), shown | Finding 1 stood in networks of fewer than 48 floodfills. [Roles](../journal/decisions/relay-roles.md) now hold at every size, and `GuardProbeTest` finds no guard in a small network and no hop in a large one. What is left, under about 70 relays: a peer can find a middle hop that lies in the margin, where the bounds lie, and a guard that the bounds have moved past, until it is replaced. At any size a floodfill can tell that it is in the /24 of an inner hop. |
-| 31 | medium, read | A peer that keeps sending 140 KB a second, of messages that it never finishes, is no different from six slow senders, and keeps messages over 64 KiB out. About 20 datagrams a second make other streams send one message at a time. [Mended since](../journal/bugs/small-holes.md), as are 37 and 38. |
+| 29 | low, read | Only what goes to an address that has *not* answered is paid for. A relay can be sent a floodfill's reply of up to three times the lookup, and a forged source gets up to three times what it sent. Whoever uses up a router's [budget for unpaid dials](../../docs/protocol/links.md#dials-for-strangers) makes its new links a round trip slower. Routers also dial, unpaid, the router infos that a floodfill invents. |
+| 30 | low (was high in a small network), shown | Finding 1 stood in networks of fewer than 48 floodfills. [Roles](../decisions/relay-roles.md) now hold at every size, and `GuardProbeTest` finds no guard in a small network and no hop in a large one. What is left, under about 70 relays: a peer can find a middle hop that lies in the margin, where the bounds lie, and a guard that the bounds have moved past, until it is replaced. At any size a floodfill can tell that it is in the /24 of an inner hop. |
+| 31 | medium, read | A peer that keeps sending 140 KB a second, of messages that it never finishes, is no different from six slow senders, and keeps messages over 64 KiB out. About 20 datagrams a second make other streams send one message at a time. [Mended since](../bugs/small-holes.md), as are 37 and 38. |
 
 ## Where the chapters would not do for a second implementation
 
-- There were no test vectors above the primitives. [They have been added](protocol/vectors/README.md), for every chapter.
+- There were no test vectors above the primitives. [They have been added](../../docs/protocol/vectors/README.md), for every chapter.
 - Several limits that the code enforces, and the bodies of `FETCH` and `PUSH`, were left out. They have been added.
 - Some encodings are not unique: an IPv4 address is also accepted in its IPv6-mapped form, and `ANSWER` and `CREDIT` with bytes after them.
 - The label `hollowmere 1 envelope` is used by both garlic and the network database, in different functions. Garlic's chapter also has its own
@@ -73,7 +75,7 @@ Findings that [the threat model](threat-model.md) had already are listed too, so
 - A mistake in the Noise handshake or in key blinding. Both check their points, and the blinded nonce depends on the factor.
 - A downgrade. Nothing is negotiated, and refusing early frames costs only a round trip.
 
-[Fuzzing](../journal/decisions/fuzzing.md) covers the parsers.
+[Fuzzing](../decisions/fuzzing.md) covers the parsers.
 
 ## A second review
 
@@ -84,7 +86,7 @@ Unchanged code was read only where these lead into it. What is *shown* was run w
 | | severity | finding |
 | --- | --- | --- |
 | 34 | medium, read | **A retreat can confirm a guard, rings or no rings.** A tunnel that is asked to leave is replaced, and the lease set shows it. Whoever can make a suspect retreat, by filling a thin line for a few seconds, need only watch. Each such end also counts against the guard, whichever hop asked. |
-| 35 | closed | Rings were strict only while the table held 48 floodfills. [Roles](../journal/decisions/relay-roles.md) have no such switch. |
+| 35 | closed | Rings were strict only while the table held 48 floodfills. [Roles](../decisions/relay-roles.md) have no such switch. |
 | 36 | medium, read | **A gateway's turns go by the last hop's subnet**, and a flooder can come through as many endpoints as it has tunnels. For the smallest class, about nine of them fill the room that is kept for senders with little waiting. The flood must still outrun the tunnel. |
 | 37 | medium, read | **Four datagrams turn a destination's reserving off for five minutes**: begin 3 MiB of messages, and end the stream. Seven honest senders of 1 MiB can then each hold a part, and some are ended with `peer_full` where they would have taken turns. Also, any fragment lifts a stream out of *behind* for a moment, and a slow-sender attacker can start the sweep in that moment, so 31 may cost less than it says. |
 | 38 | low, read | **A cached "not found" can outlive the watch that backs it.** A replica keeps subscriptions for 16 keys, and any address in a floodfill's subnet can push them all out with 16 `WATCH` frames. One hostile replica can also say `QUIET` until it is the one drawn. Cache nodes then deny a live record for up to 30 s at a time. First contacts still ask the replicas; a stream that has a version does not, and a sender's earlier "not found" is repeated. |
@@ -97,7 +99,7 @@ overwritten; a new table without a bound; an exception that a stranger can cause
 
 ## The newsroom format
 
-A reader who did not write [the specification](protocol/newsroom.md) went through it, but not through the code. They found the slots, the commitment,
+A reader who did not write [the specification](../../docs/protocol/newsroom.md) went through it, but not through the code. They found the slots, the commitment,
 the signature, the naming of items and the chunks' nonces sound. The cures were checked in [the review of the code](#the-newsrooms-code).
 
 | | severity | finding | what was done |
@@ -125,7 +127,7 @@ N4: the source learns who the readers are only after sending, and a desk's count
 | | severity | finding | fix (`DeskSafetyTest`) |
 | --- | --- | --- | --- |
 | N11 | high, shown in part | **A stranger could keep new tips from every desk.** Anyone can seal a "reply" under a key of their own. A desk fetched each such reply again at every check, oldest first and for at most 80 s, so some thousands of them, which cost minutes of one core, would hide later tips until they expired. | Each is fetched once for each roster. |
-| N12 | high, shown | **The page deleted tips that nobody had seen**, on the desk and the hosts, if they came in the background after the thread was shown. | It fetches first, shows them, and deletes nothing. `desk delete` [now does the same](../journal/bugs/unseen-tip-deleted.md). |
+| N12 | high, shown | **The page deleted tips that nobody had seen**, on the desk and the hosts, if they came in the background after the thread was shown. | It fetches first, shows them, and deletes nothing. `desk delete` [now does the same](../bugs/unseen-tip-deleted.md). |
 | N13 | high, shown | **Confirmed tips were lost if the retention was lengthened while a journalist was away.** The desk erased its prekeys by the old retention before it asked for the roster. | It asks first. The price: hosts that all stay silent delay the erasing by 90 days. |
 
 These were mended later, as far as the last column says.
@@ -141,7 +143,7 @@ These were mended later, as far as the last column says.
 | N20 | medium, read | **`tip send --message TEXT` shows the text to other users of the machine**, with the invitation and the files' names, and leaves them in the shell's history. `--message -` keeps the text out, and the page all three. Also, `tip` does not turn off core dumps or the JVM's crash report. | Core dumps and crash reports are off. The arguments still show, and the command says so. |
 | N21 | medium, read | **A note can outlive its upload.** Its deletion is tried once, and a failure is not reported. Until it expires, in at most four days, the phrase opens the files. | A failure is reported with the receipt, and a later visit offers to delete the note. |
 | N22 | low, read | The receipt gives the letter's expiry, but files that were resumed expire up to three days sooner. A desk then says only that they "have not been fetched". | The receipt gives the earlier day. |
-| N23 | low, read | A tip that arrived without a receipt is doubled if it is sent again in a later visit, as the error advises. After one receipt the page clears the text and the files, so the source cannot simply try for a second. | [Prevented for a tip with files](../journal/bugs/doubled-tip.md). The error says that the tip may have arrived, and a later visit says how many have. After one receipt, "Look for replies" asks for the second. |
+| N23 | low, read | A tip that arrived without a receipt is doubled if it is sent again in a later visit, as the error advises. After one receipt the page clears the text and the files, so the source cannot simply try for a second. | [Prevented for a tip with files](../bugs/doubled-tip.md). The error says that the tip may have arrived, and a later visit says how many have. After one receipt, "Look for replies" asks for the second. |
 | N24 | low, read | `desk read` replaces `messages.txt` even if it is another thread's, and removes an attachment named `messages.txt.draft`. | A transcript begins with its thread's id, and only that thread replaces it. |
 | N25 | low, read | Letters that link to files which do not exist are asked for at every check, before larger real ones. A reply that was deleted before its second receipt is offered, with a warning, until it expires. | A desk asks for all missing files in one pass, and drops a reply once it sees its tombstone. |
 | N26 | low, read | Once the program has ended, another user of the machine can take its port. A page that was left open then posts the passphrase, phrase or text to them. | A page posts only after the program has shown a secret that the page never sends. This needs scripts. |
@@ -153,7 +155,7 @@ writes outside `/dev/shm`; a router key or destination that `tip` or a desk uses
 
 ## The router under attack
 
-One more reader attacked `15ca741`. [The journal](../journal/decisions/hostile-neighbours.md) has the fixes.
+One more reader attacked `15ca741`. [The journal](../decisions/hostile-neighbours.md) has the fixes.
 
 | | severity | finding | fix |
 | --- | --- | --- | --- |
@@ -166,7 +168,7 @@ One more reader attacked `15ca741`. [The journal](../journal/decisions/hostile-n
 
 ## The newsroom under faults and attack
 
-Two more readers tried `15ca741` on real processes. The fixes are in [the journal](../journal/decisions/newsroom-what-is-known.md), and their tests are `TruthfulnessTest`, `JunkTest` and `StreamServerTest`.
+Two more readers tried `15ca741` on real processes. The fixes are in [the journal](../decisions/newsroom-what-is-known.md), and their tests are `TruthfulnessTest`, `JunkTest` and `StreamServerTest`.
 
 | | severity | finding | fix |
 | --- | --- | --- | --- |
@@ -182,7 +184,7 @@ Two more readers tried `15ca741` on real processes. The fixes are in [the journa
 | S4 | high | Empty letters were nearly free, and a desk fetched only 776 a check. | A least size, a price that rises with the rate, and 128 requests in flight. |
 | S9 | low | Files dated years ahead left a tombstone that no host took. | Such a letter is malformed. |
 
-After those fixes, one more reader [checked a record of real sources and desks](../verify/newsroom/README.md) against each promise.
+After those fixes, one more reader [checked a record of real sources and desks](../../verify/newsroom/README.md) against each promise.
 
 | | severity | finding | fix |
 | --- | --- | --- | --- |
@@ -194,7 +196,7 @@ A second reader checked again, and found two more.
 | | severity | finding | fix |
 | --- | --- | --- | --- |
 | P10 | medium | **A desk forgot its warning that mail may be lost when it locked.** It stored the new epoch at once, and kept the warning only in memory. If a check found it while nobody was looking and the desk then locked itself, it was never shown again. | The warning is stored until it has been printed, or shown in a page that a person asked for. |
-| P11 | low | After every copy of some files is lost, each check says that they "could not be fetched", and names only a deletion or a host that is down as causes. | It [says once that they are lost](../journal/bugs/lost-files-misreported.md), when every host has answered. |
+| P11 | low | After every copy of some files is lost, each check says that they "could not be fetched", and names only a deletion or a host that is down as causes. | It [says once that they are lost](../bugs/lost-files-misreported.md), when every host has answered. |
 
 ## What changed in the router
 
@@ -208,8 +210,8 @@ Nothing was fuzzed or run on real processes, and the daemon was not read. Only S
 | S16 | medium, shown | **A machine in a subnet can ask a relay whether it is the guard of a router there.** A holder keeps 8 backups for each subnet. The attacker leaves ten and counts those that come back: 7 beside the owner, and 8 elsewhere. It needs no forgery, but a machine in every subnet that it asks about. | The quota is now a secret number from 8 to 39 for each subnet (`PeerBackupTest`). A machine that keeps it full still sees a backup come or go. |
 | S17 | medium, read | **A busy sender ignores NACKs.** While an outbound tunnel has a queue, it leaves the gateway's early key out of a datagram's instruction. The endpoint's NACK names a hash that covers that key (S7), and so matches no route; that the two names differ was shown. The sender then learns of a full gateway or a dead lease only by a timeout. No message is lost by it. | Mended: the tunnel translates the name back (`NackTargetTest`). Leaving the key out of the hash would let a peer cause NACKs for another's lease again, with a key that cannot be used. |
 | S18 | low, shown | **A client-only router holds backups, and returns them.** Any router that it dials can leave 1,001 bytes there and fetch them. If that link then fails, the client sends offers to it for 5 minutes, from whichever network it is on by then (read). | It ignores them (`PeerBackupTest`). |
-| S19 | low, read | A backup is 40 times the size of its request, and offers go on for 5 minutes unasked. Whoever shares or once had an address can leave backups from it at every relay, and so aim both at it. | [Mended](../journal/bugs/backup-amplification.md). |
-| S20 | low, read | Two subnets can fill a holder, not 128. A deposit that replaces one at the same endpoint is not checked against its own subnet's share, and is counted there from then on, so a link that moves frees the first subnet's places. | [Mended](../journal/bugs/backup-quota.md). |
+| S19 | low, read | A backup is 40 times the size of its request, and offers go on for 5 minutes unasked. Whoever shares or once had an address can leave backups from it at every relay, and so aim both at it. | [Mended](../bugs/backup-amplification.md). |
+| S20 | low, read | Two subnets can fill a holder, not 128. A deposit that replaces one at the same endpoint is not checked against its own subnet's share, and is counted there from then on, so a link that moves frees the first subnet's places. | [Mended](../bugs/backup-quota.md). |
 | S21 | low, read | One "congested" notice of 6 s ends a tunnel, outside the limit on such moves. The threat model said that this notice was limited. A hop has other ways to end its tunnel. | The threat model says so. |
 | S22 | low, read | Junk with a deferrable packet's first byte wakes nobody, so it can fill that socket's buffer while a quiet router sleeps, and the kernel then drops keepalives and acks. Probes recover from it. Also, the port is now shared (`SO_REUSEPORT`), so another process of the same user can bind it. | Open. |
 
@@ -223,14 +225,14 @@ S23 and S24 with the router's own heap of 192 MB, which the attackers shared. No
 
 | | severity | finding | fix |
 | --- | --- | --- | --- |
-| S23 | critical, shown | **Anyone could exhaust a relay's heap through its tunnels.** Each queue was bounded in packed cells, but not their sum, and a datagram of 8 bytes takes over 50 in a gateway's queue. Under 290 inbound tunnels from three subnets, with next to no credit and about 100 MB of such datagrams in 70 s, ended in `OutOfMemoryError`. The gateway's part is older than these changes. The pool for overdue tunnels doubled the number of tunnels, so that full windows at middle hops alone came to 150 MB (arithmetic). | All hops' queues together hold at most 48 MB (`HopMemoryTest`). The same attack with 512 tunnels leaves the heap at about 50 MB. With links' queues and tables of leases full as well, the sum is near the heap's size (arithmetic); that was not tried. That limit has since given way to [credit against reserved memory](../journal/bugs/sum-of-bounds.md). |
+| S23 | critical, shown | **Anyone could exhaust a relay's heap through its tunnels.** Each queue was bounded in packed cells, but not their sum, and a datagram of 8 bytes takes over 50 in a gateway's queue. Under 290 inbound tunnels from three subnets, with next to no credit and about 100 MB of such datagrams in 70 s, ended in `OutOfMemoryError`. The gateway's part is older than these changes. The pool for overdue tunnels doubled the number of tunnels, so that full windows at middle hops alone came to 150 MB (arithmetic). | All hops' queues together hold at most 48 MB (`HopMemoryTest`). The same attack with 512 tunnels leaves the heap at about 50 MB. With links' queues and tables of leases full as well, the sum is near the heap's size (arithmetic); that was not tried. That limit has since given way to [credit against reserved memory](../bugs/sum-of-bounds.md). |
 | S24 | critical, shown in part | **A closed endpoint kept its table of leases and its blocked datagrams**, and one datagram on a slow link kept the hop in memory. An attacker who built, filled and closed 80 tunnels a second brought the heap to 173 MB in 50 s, and then its slow link failed. | A hop frees both when it closes (`QueueMemoryLimitTest`). The same attack reaches 16 MB. |
-| S25 | medium, shown in part | **One bootstrap peer can be the source of every backup.** A list's date has no upper bound, and a holder that no list names gets the newest. A list dated far ahead was still chosen for 4 guards of 4 after 399 newer honest ones. It is saved, never expires, and can be different for each router that asks. | Mended: [dates ahead are refused](../journal/bugs/future-peer-list.md), and holders get lists of different signers. |
-| S26 | medium, shown | **Blocked datagrams escape credit and priority.** Their cells' credit comes back at once, and all 256 leave with the priority of the one cell that stores their lease. On a line of 1 Mbit/s, 1,024 sent like that delayed another tunnel's reserved cell to the same gateway from 55 to 665 ms. Nothing is lost. | Open. Released datagrams should go as best effort. [Since mended](../journal/bugs/accepted-cells-dropped.md). |
-| S27 | medium, shown in part | **One hostile host controls the epoch.** Hosts and readers take the highest that anyone claims. By raising it, a host makes every desk, and every source with a stored tip, hear that mail may have been lost, which invites sending again or by another way. By always claiming the largest number it hides every true change, and an honest host's step from there overflows. | Mended: [the epoch is gone](../journal/bugs/epoch.md). |
+| S25 | medium, shown in part | **One bootstrap peer can be the source of every backup.** A list's date has no upper bound, and a holder that no list names gets the newest. A list dated far ahead was still chosen for 4 guards of 4 after 399 newer honest ones. It is saved, never expires, and can be different for each router that asks. | Mended: [dates ahead are refused](../bugs/future-peer-list.md), and holders get lists of different signers. |
+| S26 | medium, shown | **Blocked datagrams escape credit and priority.** Their cells' credit comes back at once, and all 256 leave with the priority of the one cell that stores their lease. On a line of 1 Mbit/s, 1,024 sent like that delayed another tunnel's reserved cell to the same gateway from 55 to 665 ms. Nothing is lost. | Open. Released datagrams should go as best effort. [Since mended](../bugs/accepted-cells-dropped.md). |
+| S27 | medium, shown in part | **One hostile host controls the epoch.** Hosts and readers take the highest that anyone claims. By raising it, a host makes every desk, and every source with a stored tip, hear that mail may have been lost, which invites sending again or by another way. By always claiming the largest number it hides every true change, and an honest host's step from there overflows. | Mended: [the epoch is gone](../bugs/epoch.md). |
 | S28 | low, read | The second draw of guards is not confined to a new network or to floodfills. It is armed whenever a path is drawn from a list with under ten other relays, again after each restart, and also drops saved guards that are outside their role just then. | The threat model says so. |
 | S29 | low, read | A former neighbour can make a router that has restarted behind a NAT count as reachable, with one `DIAL_BACK` that says it is new. It took three visitors before. The router is then listed as a relay that nobody can dial. One `PROBE` for an invented router overturns a provisional result in a small network. | Mended: a dial-back needs a token. |
-| S30 | low, read | An overdue tunnel stays in the second pool when it is used again, so an attacker can hold twice a relay's reservations in use, which is more than the expedited class gets. | [The promises](promises.md#5-overload-is-refused-not-dropped) say so. [Since mended](../journal/bugs/sum-of-bounds.md): there is no second pool. |
+| S30 | low, read | An overdue tunnel stays in the second pool when it is used again, so an attacker can hold twice a relay's reservations in use, which is more than the expedited class gets. | [The promises](../../docs/promises.md#5-overload-is-refused-not-dropped) say so. [Since mended](../bugs/sum-of-bounds.md): there is no second pool. |
 | S31 | low, read | A stale host stops holding back provisional tips once any host of its old roster says that it is not stale, and lists them to such a host at any time. That host may have been removed since. | The threat model says so. |
 | S32 | low, read | Small costs that one peer can impose. A floodfill in a small network makes a router fetch all lists every 10 s. A neighbour keeps a router's quiet links on frequent keepalives. Relays that understate their lines move a bound between roles into the margin. A letter whose files never come keeps a host's daily notice going. | Open. |
 
