@@ -15,9 +15,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The router's options for programs that know nothing of Hollowmere, and for a newsroom. */
 final class AppOptions {
-    // Lets curl or a browser visit sites unchanged. The gain was not measured. Off because most routers visit nothing,
-    // and it keeps a spare destination's tunnels ready. Turn it on to visit sites. See
-    // journal/decisions/apps-byte-streams.md.
+    // Lets curl or a browser visit sites unchanged. Off because most routers visit nothing, and it keeps a spare
+    // destination's tunnels ready. Turn it on to visit sites. See journal/decisions/apps-byte-streams.md.
     @Option(
             names = "--socks",
             paramLabel = "PORT",
@@ -25,9 +24,9 @@ final class AppOptions {
             description = "Run a SOCKS5 proxy on this loopback port, for visiting .hollow sites.")
     private @Nullable Integer socks;
 
-    // Lets I2P applications run unchanged. The gain was not measured. Off because any program that is let in can
-    // publish addresses through it. Turn it on while you run such an application. See
-    // journal/decisions/apps-byte-streams.md and journal/decisions/apps-aliases.md.
+    // Lets I2P applications run unchanged. Off because any program that is let in can publish addresses through it.
+    // Turn it on while you run such an application. See journal/decisions/apps-byte-streams.md and
+    // journal/decisions/apps-aliases.md.
     @Option(
             names = "--sam",
             paramLabel = "PORT",
@@ -47,9 +46,8 @@ final class AppOptions {
                     + "' all of them. May be repeated.")
     private List<String> allowedUsers = new ArrayList<>();
 
-    // Shows the router's health to a browser and to Prometheus. The gain was not measured. Off because every user of
-    // the machine can read it, and it loads an HTTP server. Turn it on to watch a relay. See
-    // journal/decisions/operator-console-and-packages.md.
+    // Shows the router's health to a browser and to Prometheus. Off because every user of the machine can read it, and
+    // it loads an HTTP server. Turn it on to watch a relay. See journal/decisions/operator-console-and-packages.md.
     @Option(
             names = "--console",
             paramLabel = "PORT",
@@ -71,10 +69,9 @@ final class AppOptions {
             description = "Be one of a newsroom's hosts, with a key file from `hollowmere newsroom init`.")
     private @Nullable Path newsroomHost;
 
-    // Makes a host count towards a network's six subnets, and mixes its traffic with relayed traffic. The gain was
-    // not measured. Off because sources may then dial it: a host that was a floodfill matched the source's IP address
-    // to the tip 20 times of 20. Turn it on only where sources need not hide from the host. See
-    // journal/bugs/host-was-a-floodfill.md.
+    // Makes a host count towards a network's six subnets, and mixes its traffic with relayed traffic. Off because
+    // sources may then dial it: a host that was a floodfill matched the source's IP address to the tip 20 times of 20.
+    // Turn it on only where sources need not hide from the host. See journal/bugs/host-was-a-floodfill.md.
     @Option(
             names = "--newsroom-relay",
             fallbackValue = RouterCommand.ON,
@@ -91,7 +88,6 @@ final class AppOptions {
 
     // Tells journalists that mail is waiting, without their opening a desk. Off because it needs a command of the
     // operator's, and whoever carries the notice learns that there is mail. Turn it on if desks are not opened daily.
-    // The gain was not measured, and there is no journal entry.
     @Option(
             names = "--newsroom-notify",
             paramLabel = "COMMAND",

@@ -85,8 +85,8 @@ final class BridgeCommand implements Callable<Integer> {
             description = "The most that it passes on, for all users and both directions (default: ${DEFAULT-VALUE}).")
     private int limitKbit = 100_000;
 
-    // Lets a bridge serve a network on one machine. The gain was not measured. Off because its users could then reach
-    // routers on the volunteer's private network. Turn it on only for tests. See journal/decisions/bridges.md.
+    // Lets a bridge serve a network on one machine. Off because its users could then reach routers on the volunteer's
+    // private network. Turn it on only for tests. See journal/decisions/bridges.md.
     @Option(
             names = "--testnet",
             scope = ScopeType.INHERIT,

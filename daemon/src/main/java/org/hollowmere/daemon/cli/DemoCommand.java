@@ -25,8 +25,8 @@ import picocli.CommandLine.Option;
 final class DemoCommand implements Callable<Integer> {
     private static final String TEXT = "The documents are real. Same place, Thursday.";
 
-    // Makes the demonstration end by itself. Off because a newcomer goes on to play the source and the journalist.
-    // Turn it on in a script. The gain was not measured, and there is no journal entry.
+    // Makes the demonstration end by itself. Off because a newcomer goes on to play the source and the journalist. Turn
+    // it on in a script.
     @Option(names = "--once", description = "Stop after the receipt.")
     private boolean once;
 

@@ -17,16 +17,16 @@ import picocli.CommandLine.Option;
 
 /** For a command that sends files. Unless told otherwise it sends cleaned copies, under neutral names. */
 final class FileOptions {
-    // Sends a file byte for byte, even one that cannot be cleaned. The gain was not measured. Off because metadata
-    // can name the sender, as a photograph's location does. Turn it on when the metadata is the evidence, and is safe
-    // to show. See journal/decisions/newsroom-safe-defaults.md.
+    // Sends a file byte for byte, even one that cannot be cleaned. Off because metadata can name the sender, as a
+    // photograph's location does. Turn it on when the metadata is the evidence, and is safe to show. See
+    // journal/decisions/newsroom-safe-defaults.md.
     @Option(
             names = "--keep-metadata",
             description = "Send the originals, with any authors and places that are hidden in them.")
     private boolean keepMetadata;
 
     // Tells the reader what each file was called. Off because a file's name can identify its sender. Turn it on when
-    // the names matter, and are safe to show. The gain was not measured, and there is no journal entry.
+    // the names matter, and are safe to show.
     @Option(
             names = "--keep-names",
             description = "Send the files' own names, also inside archives, and not file-1.jpg and so on.")

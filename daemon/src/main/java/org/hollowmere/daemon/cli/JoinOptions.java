@@ -19,9 +19,9 @@ final class JoinOptions {
             description = "Contact cards of routers to join through, in place of those that came with the program.")
     private @Nullable Path bootstrap;
 
-    // Lets the command join a network on private addresses. The gain was not measured. Off because it gives no
-    // anonymity: one machine can be every hop. Turn it on only for a network that was started with the same switch.
-    // See journal/bugs/guides-and-packages.md.
+    // Lets the command join a network on private addresses. Off because it gives no anonymity: one machine can be every
+    // hop. Turn it on only for a network that was started with the same switch. See
+    // journal/bugs/guides-and-packages.md.
     @Option(names = "--testnet", description = "Allow private addresses. This gives no anonymity.")
     private boolean testnet;
 

@@ -72,7 +72,7 @@ final class KeysCommand {
             @Mixin Output output,
             @Parameters(paramLabel = "NAME", description = "The destination.") String name,
             // Lets the deletion happen. Off because deleted keys cannot be recovered. Turn it on once they are
-            // exported, or the address is no longer wanted. The gain was not measured, and there is no journal entry.
+            // exported, or the address is no longer wanted.
             @Option(names = "--yes", description = "Confirm that this cannot be undone.") boolean confirmed)
             throws Problem {
         if (!confirmed) throw new Problem("Deleted keys cannot be recovered.", "If you are sure, add --yes.");

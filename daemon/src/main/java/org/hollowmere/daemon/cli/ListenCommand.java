@@ -37,9 +37,9 @@ final class ListenCommand extends ClientCommand {
             description = "Your own name for the address. The same name keeps the same address.")
     private String name;
 
-    // Keeps the address online, and its mail on disk, while nothing listens. The gain was not measured. Off because
-    // it writes messages to disks, and a receipt then means stored and not read. Turn it on for a reader that is
-    // often away. See journal/decisions/socket-and-mailboxes.md and journal/bugs/mailbox-one-copy.md.
+    // Keeps the address online, and its mail on disk, while nothing listens. Off because it writes messages to disks,
+    // and a receipt then means stored and not read. Turn it on for a reader that is often away. See
+    // journal/decisions/socket-and-mailboxes.md and journal/bugs/mailbox-one-copy.md.
     @Option(
             names = "--mailbox",
             description =

@@ -118,16 +118,14 @@ final class NewsroomCommand {
             description = "Make a key for a new host, which takes this one's place when it starts.")
     void replaceHost(
             @Parameters(paramLabel = "NUMBER") String host,
-            // Unseats the host at once, and keeps its successors from copying what it offers. The gain was not
-            // measured.
-            // Off because a host that answers may have the last copy of some mail. Turn it on for a host in other
-            // hands.
-            // See journal/decisions/newsroom-on-the-store.md.
+            // Unseats the host at once, and keeps its successors from copying what it offers. Off because a host that
+            // answers may have the last copy of some mail. Turn it on for a host in other hands. See
+            // journal/decisions/newsroom-on-the-store.md.
             @Option(names = "--seized", description = "It is in other hands, so nothing more is copied from it.")
                     boolean seized,
-            // Lets a second dead host be replaced. The gain was not measured. Off because two empty hosts close the
-            // newsroom until a loss is accepted. Turn it on when the first replacement can never catch up.
-            // See journal/decisions/newsroom-on-the-store.md.
+            // Lets a second dead host be replaced. Off because two empty hosts close the newsroom until a loss is
+            // accepted. Turn it on when the first replacement can never catch up. See
+            // journal/decisions/newsroom-on-the-store.md.
             @Option(
                             names = "--lost",
                             description = "It is gone for good, so do not wait for an earlier replacement to catch up.")
@@ -220,9 +218,9 @@ final class NewsroomCommand {
             @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).")
                     @Nullable
                     Path file,
-            // Reopens a newsroom that has lost two disks. The gain was not measured. Off because a disk that comes back
-            // may have the only copy of confirmed mail. Turn it on when those disks are gone for good.
-            // See journal/decisions/newsroom-on-the-store.md.
+            // Reopens a newsroom that has lost two disks. Off because a disk that comes back may have the only copy of
+            // confirmed mail. Turn it on when those disks are gone for good. See
+            // journal/decisions/newsroom-on-the-store.md.
             @Option(
                             names = "--accept-loss",
                             description =

@@ -11,8 +11,7 @@ import picocli.CommandLine.Option;
 
 /** A command's results, for people or for programs. Progress goes to standard error, and only for people. */
 final class Output {
-    // Gives output that a program can parse. Off because people read the default. Turn it on in scripts. The gain was
-    // not measured, and there is no journal entry.
+    // Gives output that a program can parse. Off because people read the default. Turn it on in scripts.
     @Option(names = "--json", description = "Print one JSON object a line.")
     private boolean json;
 

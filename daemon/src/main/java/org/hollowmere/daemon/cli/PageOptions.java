@@ -15,7 +15,7 @@ final class PageOptions {
     private int port;
 
     // Lets the user choose the browser. Off because most want the page to open. Turn it on if the default browser is
-    // not trusted, or in a script. The gain was not measured, and there is no journal entry.
+    // not trusted, or in a script.
     @Option(names = "--no-browser", description = "Only print the page's address.")
     private boolean noBrowser;
 

@@ -41,21 +41,21 @@ final class TestnetCommand {
                             description = "How many routers (default: 20).")
                     int size,
             // Exercises routers over IPv6. Off because not every machine has it. Turn it on to test a change to
-            // addresses or sockets. The gain was not measured, and there is no journal entry.
+            // addresses or sockets.
             @Option(names = "--ipv6", description = "Listen on [::1].") boolean ipv6,
-            // Saves setting up a newsroom by hand. Off because most tests need none, and its passphrase is public.
-            // Turn it on to try `tip` and `desk`. The gain was not measured, and there is no journal entry.
+            // Saves setting up a newsroom by hand. Off because most tests need none, and its passphrase is public. Turn
+            // it on to try `tip` and `desk`.
             @Option(
                             names = "--newsroom",
                             description =
                                     "Also set up a newsroom: hosts on the last three routers, DIR/invitation, and DIR/desk with the passphrase 'testnet'.")
                     boolean withNewsroom,
-            // Saves setting up a bridge by hand. Off because it is one more process. Turn it on to try `--bridge`. The
-            // gain was not measured. See journal/decisions/bridges.md.
+            // Saves setting up a bridge by hand. Off because it is one more process. Turn it on to try `--bridge`. See
+            // journal/decisions/bridges.md.
             @Option(names = "--bridge", description = "Also run a bridge, and write its card to DIR/bridge.")
                     boolean withBridge,
             // Saves founding a group by hand. Off because most tests need none. Turn it on to try mailboxes with hosts.
-            // The gain was not measured. See journal/decisions/mailboxes-on-the-store.md.
+            // See journal/decisions/mailboxes-on-the-store.md.
             @Option(
                             names = "--mail-hosts",
                             description =

@@ -80,10 +80,9 @@ final class TipCommand implements Callable<Integer> {
                 description = "The newsroom's link, or a file that holds it.")
         String invitationText = "";
 
-        // Lets a source join with no contact cards but the invitation's. The gain was not measured. Off because the
-        // newsroom chose those routers, and they see the source's IP address. Turn it on only with no other list, and
-        // nothing to hide from the newsroom. It has no journal entry of its own; journal/bugs/one-contact-card.md
-        // shows what a card can learn.
+        // Lets a source join with no contact cards but the invitation's. Off because the newsroom chose those routers,
+        // and they see the source's IP address. Turn it on only with no other list, and nothing to hide from the
+        // newsroom. It has no journal entry of its own; journal/bugs/one-contact-card.md shows what a card can learn.
         @Option(
                 names = "--join-by-invitation",
                 description = "Join through routers that the invitation names. They can tell the newsroom who you are.")
@@ -165,9 +164,9 @@ final class TipCommand implements Callable<Integer> {
                         "What to say. Other users can see it here, and the shell keeps it; - reads standard input.")
         String message = "";
 
-        // Lets a tip go, with no question, while the hosts cannot vouch for the roster. The gain was not measured.
-        // Off because the tip may be sealed to a journalist who has been removed. Turn it on when waiting is the
-        // greater danger. See journal/bugs/warning-too-late.md.
+        // Lets a tip go, with no question, while the hosts cannot vouch for the roster. Off because the tip may be
+        // sealed to a journalist who has been removed. Turn it on when waiting is the greater danger. See
+        // journal/bugs/warning-too-late.md.
         @Option(
                 names = SEND_UNCHECKED,
                 negatable = true,
@@ -269,9 +268,8 @@ final class TipCommand implements Callable<Integer> {
 
     @Command(name = "replies", description = "Read the replies. Give your phrase when asked, or in " + PHRASE + ".")
     static final class Replies extends Step implements ReplyExport.Display {
-        // Leaves no replies on the hosts for whoever later gets the phrase. The gain was not measured. Off because it
-        // cannot be undone. Turn it on once the replies are no longer needed. See
-        // journal/bugs/source-not-told-of-lost-files.md.
+        // Leaves no replies on the hosts for whoever later gets the phrase. Off because it cannot be undone. Turn it on
+        // once the replies are no longer needed. See journal/bugs/source-not-told-of-lost-files.md.
         @Option(
                 names = "--delete",
                 description = {

@@ -53,13 +53,13 @@ public final class BenchCommand implements Callable<Integer> {
                 description = "When all hosts start their routers. A host that is started later rejoins the run.")
         long startAt;
 
-        // Keeps the scenario's delay from being added twice. The gain was not measured. Off because a plain network
-        // adds none. Turn it on where the network between hosts supplies it. See journal/measurements/real-machines.md.
+        // Keeps the scenario's delay from being added twice. Off because a plain network adds none. Turn it on where
+        // the network between hosts supplies it. See journal/measurements/real-machines.md.
         @Option(names = "--no-delay", description = "The network between hosts adds the scenario's delay itself.")
         boolean noDelay;
 
-        // Keeps the scenario's loss from being added twice. The gain was not measured. Off because a plain network
-        // adds none. Turn it on where the network between hosts supplies it. See journal/measurements/real-machines.md.
+        // Keeps the scenario's loss from being added twice. Off because a plain network adds none. Turn it on where the
+        // network between hosts supplies it. See journal/measurements/real-machines.md.
         @Option(names = "--no-loss", description = "The network between hosts adds the scenario's loss itself.")
         boolean noLoss;
     }

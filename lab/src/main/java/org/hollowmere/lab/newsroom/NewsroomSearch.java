@@ -34,9 +34,8 @@ public final class NewsroomSearch implements Callable<Integer> {
             description = "How many to run. Without it, one seed is run and all of its steps are printed.")
     int seeds;
 
-    // Gives a shorter story that breaks the same rule. The gain was not measured. Off because it runs the seed again
-    // for each step that it tries to remove. Turn it on to trace a seed that failed. The search is in
-    // journal/decisions/newsroom-fault-search.md.
+    // Gives a shorter story that breaks the same rule. Off because it runs the seed again for each step that it tries
+    // to remove. Turn it on to trace a seed that failed. The search is in journal/decisions/newsroom-fault-search.md.
     @Option(names = "--shrink", description = "First remove every step that is not needed to break the same rule.")
     boolean shrink;
 
