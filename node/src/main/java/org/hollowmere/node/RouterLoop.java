@@ -59,6 +59,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final Router router;
     private final PacketSink incoming;
     private final Destinations destinations;
+    private final OnlineClock whileOnline;
     private volatile boolean running = true;
     private long wallClock;
     private long turnBeganAt;
@@ -78,6 +79,7 @@ public final class RouterLoop implements Executor, Reactor {
                 .withHeap(Runtime.getRuntime().maxMemory());
         router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
         destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
+        whileOnline = new OnlineClock(this, router.sleep(), this::work);
         incoming = harness.incoming(router::receive, this);
         transport.attach(this, this::receive);
     }
@@ -114,6 +116,11 @@ public final class RouterLoop implements Executor, Reactor {
 
     public Router router() {
         return router;
+    }
+
+    /** This loop, but with a clock that stands still while a device sleeps. It times requests that wait for the network. */
+    public Reactor whileOnline() {
+        return whileOnline;
     }
 
     /** Use this to open a destination, not the router itself. */
@@ -222,6 +229,7 @@ public final class RouterLoop implements Executor, Reactor {
 
     private void advanceTo(long time) {
         timers.advance(time);
+        whileOnline.advance();
         router.advance(now(), wallClock - (turnBeganAt - now()));
     }
 
@@ -230,7 +238,7 @@ public final class RouterLoop implements Executor, Reactor {
         while (true) {
             long routerDue = router.finishTurn();
             workedSinceFinish = false;
-            long ownDue = timers.run();
+            long ownDue = Math.min(timers.run(), whileOnline.run());
             if (!workedSinceFinish) return Math.min(routerDue, ownDue);
             router.advance(now(), wallClock);
         }

@@ -308,6 +308,11 @@ public final class Links {
         return context.capacity().knownKbit();
     }
 
+    /** Closes every link, and tells its neighbour before this returns. None counts as failed. */
+    public void closeAll() {
+        table.closeAll();
+    }
+
     public int count() {
         return table.size();
     }

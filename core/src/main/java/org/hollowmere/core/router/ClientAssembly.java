@@ -35,6 +35,7 @@ final class ClientAssembly implements Assembly {
                 lower.saved().peers(),
                 savedGuards);
         if (profile.isVisitor()) proxies.drawCardsForOneVisit();
+        if (lower.setup().config().sleeps()) proxies.leaveCardsForGuards();
         netDb = lower.newNetDb(FloodfillPolicy.NEVER, proxies, () -> Optional.ofNullable(backups()));
         var errand = profile == Unlisted.ERRAND
                 ? new PathPolicy.Errand(() -> withProxies(witnesses), lower.introducers())

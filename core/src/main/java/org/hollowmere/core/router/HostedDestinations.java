@@ -38,7 +38,7 @@ final class HostedDestinations {
                 new StreamPartitions(env.timers(), env.memory(), setup.config().maxAddresses());
     }
 
-    Destination open(Assembly on, Seed keys, boolean publish, Destination.Listener listener) throws Refused {
+    HostedDestination open(Assembly on, Seed keys, boolean publish, Destination.Listener listener) throws Refused {
         Address address = keys.address(setup.crypto());
         if (destinations.containsKey(address) || tunnelHeadroom() < TunnelPool.MIN_TUNNELS) {
             throw new Refused(Reason.NO_CAPACITY);

@@ -21,7 +21,9 @@ public interface Router {
     long WITNESSES_MATTER_MILLIS = Witnesses.REMEMBER_MILLIS + Witnesses.AHEAD_MILLIS;
 
     static Router start(RouterSetup setup, long now, long wallClock) {
-        return new AssembledRouter(setup, now, wallClock);
+        return setup.config().sleeps()
+                ? new SleepingRouter(setup, now, wallClock)
+                : new AssembledRouter(setup, now, wallClock);
     }
 
     /** Starts a turn. {@code now} is monotonic milliseconds from any origin, {@code wallClock} Unix milliseconds. */
@@ -55,6 +57,10 @@ public interface Router {
     void buildUnneededTunnel();
 
     RouterStatus status();
+
+    default Sleep sleep() {
+        return Sleep.NEVER;
+    }
 
     /** In Unix milliseconds. It is synchronised whenever a message is handed over. */
     long networkTime();

@@ -19,6 +19,7 @@ import org.hollowmere.core.wire.Internet;
  * @param maxAddresses how many destinations an unlisted router may publish, each with memory of its own; or {@link
  *     #SHARED_MEMORY}
  * @param maxTunnelsPerAddress how many of {@code maxTunnels} one published destination may have, however busy it is
+ * @param sleepMillis the mean time from one call of a personal router to the next, or {@link #NO_SLEEP}
  */
 public record RouterConfig(
         Endpoint endpoint,
@@ -28,10 +29,14 @@ public record RouterConfig(
         int maxTunnels,
         int maxGuards,
         int maxAddresses,
-        int maxTunnelsPerAddress) {
+        int maxTunnelsPerAddress,
+        long sleepMillis) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
     /** Any number may be published, and whoever fills two of them can tell which others are on this router. */
     public static final int SHARED_MEMORY = 0;
+
+    public static final long NO_SLEEP = 0;
+    public static final long DEFAULT_SLEEP_MILLIS = 900_000;
 
     public static final int DEFAULT_MAX_ADDRESSES = 3;
     public static final int DEFAULT_MAX_TUNNELS = 256;
@@ -40,7 +45,7 @@ public record RouterConfig(
     public static final int MOST_GUARDS = GuardSet.MAX_IN_USE;
 
     public RouterConfig(Endpoint endpoint, Internet internet, RouterProfile profile, int upKbit, int maxTunnels) {
-        this(endpoint, internet, profile, upKbit, maxTunnels, DEFAULT_MAX_GUARDS, SHARED_MEMORY, maxTunnels);
+        this(endpoint, internet, profile, upKbit, maxTunnels, DEFAULT_MAX_GUARDS, SHARED_MEMORY, maxTunnels, NO_SLEEP);
     }
 
     /** An ordinary router, which relays if it is reachable. */
@@ -65,16 +70,43 @@ public record RouterConfig(
 
     public RouterConfig withMaxGuards(int count) {
         return new RouterConfig(
-                endpoint, internet, profile, upKbit, maxTunnels, count, maxAddresses, maxTunnelsPerAddress);
+                endpoint,
+                internet,
+                profile,
+                upKbit,
+                maxTunnels,
+                count,
+                maxAddresses,
+                maxTunnelsPerAddress,
+                sleepMillis);
     }
 
     public RouterConfig withMaxAddresses(int count) {
         assert profile instanceof Unlisted || count == SHARED_MEMORY : "a relay has no memory to spare";
         return new RouterConfig(
-                endpoint, internet, profile, upKbit, maxTunnels, maxGuards, count, maxTunnelsPerAddress);
+                endpoint, internet, profile, upKbit, maxTunnels, maxGuards, count, maxTunnelsPerAddress, sleepMillis);
     }
 
     public RouterConfig withMaxTunnelsPerAddress(int count) {
-        return new RouterConfig(endpoint, internet, profile, upKbit, maxTunnels, maxGuards, maxAddresses, count);
+        return new RouterConfig(
+                endpoint, internet, profile, upKbit, maxTunnels, maxGuards, maxAddresses, count, sleepMillis);
+    }
+
+    public RouterConfig withSleep(long meanMillis) {
+        assert profile == Unlisted.PERSONAL || meanMillis == NO_SLEEP : "only a personal router sleeps";
+        return new RouterConfig(
+                endpoint,
+                internet,
+                profile,
+                upKbit,
+                maxTunnels,
+                maxGuards,
+                maxAddresses,
+                maxTunnelsPerAddress,
+                meanMillis);
+    }
+
+    public boolean sleeps() {
+        return sleepMillis != NO_SLEEP;
     }
 }

@@ -75,6 +75,11 @@ public record RouterSetup(
                 config, identity, bootstrap, savedPeers, crypto, random, network, carrier, instruments, workers, bytes);
     }
 
+    RouterSetup withSavedPeers(byte[] peers) {
+        return new RouterSetup(
+                config, identity, bootstrap, peers, crypto, random, network, carrier, instruments, workers, heapBytes);
+    }
+
     public RouterSetup withCarrier(Carrier other) {
         return new RouterSetup(
                 config,

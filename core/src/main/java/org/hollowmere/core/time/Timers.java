@@ -68,6 +68,12 @@ public final class Timers {
         throw new IllegalStateException("a turn does not end");
     }
 
+    /** When {@link #run} next has something to do. */
+    public long nextDeadline() {
+        if (!deferred.isEmpty()) return now;
+        return size > 0 ? deadlines[0] : NEVER;
+    }
+
     long deadline(Timer timer) {
         return timer.index < 0 ? NEVER : deadlines[timer.index];
     }

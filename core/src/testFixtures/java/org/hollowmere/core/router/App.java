@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -40,12 +42,14 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final List<Long> deliveredAt = new ArrayList<>();
     final List<Outcome> failures = new ArrayList<>();
     final List<Reason> failureReasons = new ArrayList<>();
+    final List<Reason> closeReasons = new ArrayList<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
     final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
     int answersFromCache;
     long lastSentAt;
 
     private final VirtualNetwork network;
+    private final Map<Stream, byte[]> unsent = new HashMap<>();
     private @Nullable Destination destination;
 
     App(VirtualNetwork network, Seed keys) {
@@ -95,6 +99,11 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
         });
         network.runUntil(() -> !found.isEmpty());
         return found.getFirst();
+    }
+
+    void sendWhenThereIsRoom(Stream stream, byte[] data) {
+        unsent.put(stream, data);
+        if (stream.hasRoomFor(data.length)) onRoom(stream);
     }
 
     /** Sends on a new stream, and says how long the receipt took. */
@@ -155,11 +164,19 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     }
 
     @Override
-    public void onRoom(Stream stream) {}
+    public void onRoom(Stream stream) {
+        byte[] data = unsent.remove(stream);
+        try {
+            if (data != null) stream.send(new Message(data));
+        } catch (Refused refused) {
+            throw new AssertionError(refused);
+        }
+    }
 
     @Override
     public void onClosed(Stream stream, Reason reason) {
         openStreams.remove(stream);
+        closeReasons.add(reason);
     }
 
     @Override

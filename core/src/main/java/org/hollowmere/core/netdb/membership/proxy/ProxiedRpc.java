@@ -64,6 +64,10 @@ public final class ProxiedRpc extends PeerRpc {
         new Forwarding(to, type, new byte[0], caller, links::dial).tryAnother();
     }
 
+    public void onWoken() {
+        search.onWoken();
+    }
+
     /** A guard's link notices silence sooner than the next call would. */
     public void onFailed(Link link) {
         Contact proxy = proxies.withId(link.dialled());

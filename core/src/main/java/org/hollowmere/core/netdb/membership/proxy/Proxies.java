@@ -108,6 +108,11 @@ public final class Proxies {
         cards.retainAll(RelayRoles.unlikelyFarEnds(oneOfEach, WANTED, internet));
     }
 
+    /** For a device that sleeps, since a card that stayed in use would see each of its calls. */
+    public void leaveCardsForGuards() {
+        keepsCards = false;
+    }
+
     /** A live view of the cards that were drawn, and of the other peers that have been dialled in their place. */
     public Set<Contact> exposedTo() {
         return Collections.unmodifiableSet(exposedTo);

@@ -82,6 +82,13 @@ final class StandInSearch {
         trial.after(0);
     }
 
+    /** A sleep is no part of an outage, and the proxies must be the first to see its end. */
+    void onWoken() {
+        shortSince = env.now();
+        trial.cancel();
+        round.after(0);
+    }
+
     void onOutcome(Contact peer, boolean answered) {
         boolean wasOnTrial = onTrial.contains(peer) || (!hasHadEnough && sweep.hasTried(peer));
         if (answered && wasOnTrial && proxies.isShort()) proxies.addStandIn(peer);

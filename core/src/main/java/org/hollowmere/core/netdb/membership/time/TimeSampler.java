@@ -109,6 +109,15 @@ public final class TimeSampler {
         if (clock.isSynchronised() && guardsWords.take()) doubt();
     }
 
+    /** No earlier sample counts until peers have confirmed the time. */
+    public void onWoken() {
+        warnings = 0;
+        checking = false;
+        if (clock.isSynchronised()) clock.doubt();
+        else clock.forget();
+        askSoon();
+    }
+
     private void checkNow() {
         checkedAt = env.now();
         checking = true;

@@ -1,0 +1,263 @@
+package org.hollowmere.core.router;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.netdb.membership.Awaited;
+import org.hollowmere.core.netdb.membership.NetworkSize;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.client.TunnelPool;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A personal router that is given turns and packets only during its {@link Calls}. No layer below knows of sleep: to them it
+ * is a pause, after which every timer is due once. So they keep their guards, their table and all their limits.
+ */
+final class SleepingRouter implements Router, Calls.Device {
+    /** By then an eighth of the table has changed, and to fetch it anew is cheaper and safer than to repair it. */
+    static final long STALE_AFTER_MILLIS = 3_600_000;
+
+    private final RouterSetup setup;
+    private final Timers timers;
+    private final Calls calls;
+    private final Map<Address, SleepingDestination> destinations = new LinkedHashMap<>();
+
+    /** Those of the routers that {@link #router} has replaced. */
+    private Map<String, Long> earlierCounters = Map.of();
+
+    private AssembledRouter router;
+
+    /** What {@link #router} began with, until it has been online. Before that it has learnt nothing. */
+    private byte @Nullable [] inheritedPeers;
+
+    /** Gives a call its tunnels if no destination is open, so that guards cannot tell when an application runs. */
+    private @Nullable Destination cover;
+
+    /** What kept the last call from reaching the network, if anything did. */
+    private @Nullable Awaited lastAwaited;
+
+    private long wallClock;
+    private long onlineAt;
+    private long onlineAtByWallClock;
+
+    SleepingRouter(RouterSetup setup, long now, long wallClock) {
+
+        this.setup = setup;
+        this.wallClock = wallClock;
+        timers = new Timers(now);
+        inheritedPeers = setup.savedPeers();
+        router = new AssembledRouter(setup, now, wallClock);
+        calls = new Calls(timers, setup.random(), setup.config().sleepMillis(), this);
+    }
+
+    @Override
+    public Sleep sleep() {
+        return calls;
+    }
+
+    @Override
+    public void advance(long now, long wallClock) {
+        this.wallClock = wallClock;
+        timers.advance(now);
+        router.advance(now, wallClock);
+    }
+
+    @Override
+    public void receive(Endpoint from, byte[] packet, int length) {
+        if (!calls.isAsleep()) router.receive(from, packet, length);
+    }
+
+    @Override
+    public long finishTurn() {
+        while (true) {
+            timers.run();
+
+            long routerDue = calls.isAsleep() ? Timers.NEVER : router.finishTurn();
+            if (calls.isConnecting() && router.awaited() == null) calls.onConnected();
+            else if (timers.nextDeadline() > timers.now()) return Math.min(routerDue, timers.nextDeadline());
+        }
+    }
+
+    /** A published address must sign every few seconds, so it is refused, with NOT_READY. */
+    @Override
+    public Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused {
+        if (publish) throw new Refused(Reason.NOT_READY);
+        Address address = keys.address(setup.crypto());
+        if (destinations.containsKey(address)
+                || destinations.size() >= setup.config().maxTunnels() / TunnelPool.MIN_TUNNELS)
+            throw new Refused(Reason.NO_CAPACITY);
+        var destination =
+                new SleepingDestination(timers, calls, keys, address, listener, () -> destinations.remove(address));
+        destinations.put(address, destination);
+        closeCover();
+        if (calls.isConnecting() || calls.isOnline()) destination.openOn(router);
+        return destination;
+    }
+
+    @Override
+    public void connect() {
+        long away = Math.max(timers.now() - onlineAt, wallClock - onlineAtByWallClock);
+        if (inheritedPeers == null && away < STALE_AFTER_MILLIS) {
+            router.netDb().onWoken();
+            return;
+        }
+        earlierCounters = countersOf(router.status());
+        inheritedPeers = savedPeers();
+        router = new AssembledRouter(setup.withSavedPeers(inheritedPeers), timers.now(), wallClock);
+    }
+
+    @Override
+    public void openDestinations() {
+        destinations.values().forEach(destination -> destination.openOn(router));
+    }
+
+    @Override
+    public void onOnline() {
+        inheritedPeers = null;
+        lastAwaited = null;
+        onlineAt = timers.now();
+        onlineAtByWallClock = wallClock;
+        if (destinations.isEmpty() && cover == null) cover = CoverDestination.openOn(router, setup.random());
+        List.copyOf(destinations.values()).forEach(SleepingDestination::serveWaiting);
+    }
+
+    @Override
+    public boolean awaitsTunnels() {
+        return anyDestination(SleepingDestination::awaitsTunnels);
+    }
+
+    @Override
+    public boolean awaitsOutcomes() {
+        return anyDestination(SleepingDestination::awaitsOutcomes);
+    }
+
+    @Override
+    public boolean isTalking() {
+        return anyDestination(SleepingDestination::isTalking);
+    }
+
+    @Override
+    public void closeDestinations() {
+        lastAwaited = router.heardAt() < timers.now() - Calls.STEP_MILLIS ? Awaited.PEERS : router.awaited();
+        closeCover();
+        destinations.values().forEach(SleepingDestination::endCall);
+    }
+
+    @Override
+    public void hangUp() {
+        router.hangUp();
+    }
+
+    /** Between calls, and while one begins, it is as healthy as the last call found it, but does not know the time. */
+    @Override
+    public RouterStatus status() {
+        RouterStatus now = router.status();
+        boolean current = calls.isOnline() || (inheritedPeers != null && calls.isConnecting());
+        return new RouterStatus(
+                current ? now.awaited() : lastAwaited,
+                now.listed(),
+                now.reachability(),
+                now.floodfill(),
+                calls.isOnline() && now.clockSynchronised(),
+                now.wallClockErrorMillis(),
+                now.knownRelays(),
+                now.knownFloodfills(),
+                now.size(),
+                now.links(),
+                current ? now.silentMillis() : 0,
+                now.uplinkKbit(),
+                now.relayedTunnels(),
+                now.reservedShare(),
+                now.storedRecords(),
+                destinations.values().stream().map(Destination::status).toList(),
+                countersOf(now));
+    }
+
+    @Override
+    public byte[] savedPeers() {
+        return inheritedPeers != null ? inheritedPeers : router.savedPeers();
+    }
+
+    @Override
+    public void reportLag(long millis) {
+        router.reportLag(millis);
+    }
+
+    @Override
+    public void limitUplink(int kbit) {
+        router.limitUplink(kbit);
+    }
+
+    @Override
+    public void drain() {
+        router.drain();
+    }
+
+    @Override
+    public void buildUnneededTunnel() {
+        if (calls.isOnline()) router.buildUnneededTunnel();
+    }
+
+    @Override
+    public long networkTime() {
+        return router.networkTime();
+    }
+
+    @Override
+    public long heardAt() {
+        return router.heardAt();
+    }
+
+    @Override
+    public @Nullable NetworkSize networkSize() {
+        return router.networkSize();
+    }
+
+    @Override
+    public byte[] savedWitnesses() {
+        return router.savedWitnesses();
+    }
+
+    @Override
+    public void checkpointWitnessesTo(Consumer<byte[]> store) {
+        router.checkpointWitnessesTo(store);
+    }
+
+    @Override
+    public void restoreWitnesses(byte[] saved) throws Malformed {
+        router.restoreWitnesses(saved);
+    }
+
+    @Override
+    public List<Map<String, Object>> relayRecords() {
+        return router.relayRecords();
+    }
+
+    AssembledRouter assembled() {
+        return router;
+    }
+
+    private boolean anyDestination(Predicate<SleepingDestination> test) {
+        return destinations.values().stream().anyMatch(test);
+    }
+
+    private void closeCover() {
+        if (cover != null) cover.close();
+        cover = null;
+    }
+
+    private Map<String, Long> countersOf(RouterStatus status) {
+        var counters = new TreeMap<>(status.counters());
+        earlierCounters.forEach((name, count) -> counters.merge(name, count, Long::sum));
+        return counters;
+    }
+}
