@@ -17,6 +17,12 @@ public interface Holdings {
 
     Holding holding(RecordId id) throws IOException;
 
+    /** As {@link #get}, without the cost of verifying it again. */
+    Optional<byte[]> record(RecordId id) throws IOException;
+
+    /** What a box's records of one kind are charged, without their chunks. */
+    long bytesIn(Tag box, int kind) throws IOException;
+
     /** In the order of the log, from position 0, and without the records' bytes. Kinds must be named. */
     List<Listed> list(Selection selection, long afterPosition, int limit) throws IOException;
 

@@ -9,8 +9,10 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Format;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
 
 /**
  * What a group stores, for whom and for how long. Methods that are given {@link Holdings} run under the disk's lock, so they
@@ -62,6 +64,16 @@ public interface Policy extends Format {
      * #verify}, the result must depend on nothing else: a host that gives a record which fails is not caught up from.
      */
     default void verifyCopy(Entry entry) throws Malformed {}
+
+    /** The account that a record is charged to as it is stored, for a format whose bytes must not name that. */
+    default Tag accountOf(Entry entry, Holdings holdings) throws IOException {
+        return entry.account();
+    }
+
+    /** Whether clients that get or check this id are told that it is absent. */
+    default boolean hides(RecordId id, Holdings holdings) throws IOException {
+        return false;
+    }
 
     /** Whether a record stays although its day has come by both clocks. It is asked again every hour. */
     default boolean keeps(Entry entry, Holdings holdings, Today today) throws IOException {

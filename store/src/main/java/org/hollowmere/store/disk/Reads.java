@@ -26,19 +26,30 @@ public record Reads(Shelf shelf) {
     private static final int RESPONSE_BYTES = 256 << 10;
 
     public List<Holding> check(List<RecordId> ids) throws IOException {
+        return check(ids, false);
+    }
+
+    public List<Holding> check(List<RecordId> ids, boolean forClient) throws IOException {
         return shelf.use(table -> {
             var holdings = new ArrayList<Holding>();
-            for (RecordId id : ids) holdings.add(table.holding(id));
+            for (RecordId id : ids)
+                holdings.add(forClient && shelf.policy().hides(id, table) ? Holding.absent(id) : table.holding(id));
             return holdings;
         });
     }
 
     public Response.Records get(List<RecordId> ids) throws IOException {
+        return get(ids, false);
+    }
+
+    public Response.Records get(List<RecordId> ids, boolean forClient) throws IOException {
         return shelf.use(table -> {
             var records = new ArrayList<byte[]>();
             long bytes = 0;
             for (RecordId id : ids) {
-                byte[] record = table.row(id).map(Row::bytes).orElse(new byte[0]);
+                byte[] record = forClient && shelf.policy().hides(id, table)
+                        ? new byte[0]
+                        : table.record(id).orElse(new byte[0]);
                 if (!fits(bytes, record, RESPONSE_BYTES)) break;
                 records.add(record);
                 bytes += record.length;

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -63,6 +65,7 @@ final class RecordTable implements Holdings, Closeable {
 
     private static final int PAGE_BYTES = 4096;
     private static final int ROWS_AT_ONCE = 16;
+    private static final int MAX_MEASURED_PARTS = 8192;
 
     /** How many of a record's chunks are in its file. An unfinished upload is kept until that day. */
     record Progress(int count, long bytes, int keepUntil) {
@@ -81,12 +84,16 @@ final class RecordTable implements Holdings, Closeable {
 
     record Keyed(Range.Key key, Listed line) {}
 
+    private record Part(Tag box, int kind) {}
+
     private final Database database;
     private final Format format;
     private final ChunkFiles files;
     private final long reserve;
     private final long log = Platform.current().random().nextLong() | 1;
     private final Map<Tag, Long> accounts = new HashMap<>();
+    /** A cache for {@link #bytesIn}. The least recently used makes way. */
+    private final SequencedMap<Part, Long> measured = new LinkedHashMap<>(16, 0.75f, true);
 
     /** What is to be done if the open transaction fails, and if it succeeds. */
     private final List<Runnable> undo = new ArrayList<>();
@@ -150,6 +157,7 @@ final class RecordTable implements Holdings, Closeable {
             database.transaction(changes);
         } catch (IOException | RuntimeException e) {
             undo.forEach(Runnable::run);
+            measured.clear();
             throw e;
         }
         for (RecordId id : unwantedFiles) eraseFiles(() -> files.delete(id));
@@ -170,6 +178,7 @@ final class RecordTable implements Holdings, Closeable {
             database.update("DELETE FROM chunks WHERE id = ?", entry.id());
         Row.of(++position, entry).insertInto(database);
         count(entry.account(), 1, entry.size());
+        measured.computeIfPresent(new Part(entry.box(), entry.kind()), (_, sum) -> sum + entry.size());
         free -= entry.bytes().length;
         journalBytes += INDEX_BYTES + entry.bytes().length;
     }
@@ -177,6 +186,7 @@ final class RecordTable implements Holdings, Closeable {
     /** In a transaction. */
     void erase(Row row) throws IOException {
         count(row.account(), -1, -row.size() - progress(row).bytes);
+        measured.computeIfPresent(new Part(row.box(), row.kind()), (_, sum) -> sum - row.size());
         database.update("DELETE FROM records WHERE position = ?", row.position());
         journalBytes += INDEX_BYTES + row.bytes().length;
         if (row.allChunks() == 0) return;
@@ -385,6 +395,23 @@ final class RecordTable implements Holdings, Closeable {
                         + " AND position > ? ORDER BY position LIMIT ?",
                 row -> new Listed(row.getLong(1), Row.id(row, 2), row.getLong(3), new byte[0]),
                 values.toArray());
+    }
+
+    @Override
+    public Optional<byte[]> record(RecordId id) throws IOException {
+        return row(id).map(Row::bytes);
+    }
+
+    @Override
+    public long bytesIn(Tag box, int kind) throws IOException {
+        var part = new Part(box, kind);
+        Long known = measured.get(part);
+        if (known != null) return known;
+        long sum = database.number(
+                "SELECT total(size) FROM records INDEXED BY by_box WHERE box = ? AND kind = ?", box, kind);
+        measured.put(part, sum);
+        if (measured.size() > MAX_MEASURED_PARTS) measured.pollFirstEntry();
+        return sum;
     }
 
     @Override

@@ -151,7 +151,7 @@ public final class Writer {
         }
     }
 
-    private static Holding apply(RecordTable table, Job job) throws IOException {
+    private Holding apply(RecordTable table, Job job) throws IOException {
         Entry entry = job.offer.entry;
         Holding held = table.holding(entry.id());
         if (held.version() >= entry.version()) return held;
@@ -166,7 +166,7 @@ public final class Writer {
         if (refusal.isPresent()) return held.refusing(refusal.get());
         if (!makesRoom && entry.bytes().length > table.freeDisk())
             return held.refusing(Refusal.of(Refusal.Reason.DISK_FULL));
-        table.put(entry);
+        table.put(entry.chargedTo(shelf.policy().accountOf(entry, table)));
         job.stored = true;
         if (held.isAbsent() && job.offer.admission instanceof Policy.Timed)
             job.provisionalAt = table.end().position();

@@ -89,8 +89,8 @@ final class Answers {
         Response notAllowed = Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
         return switch (request) {
             case Request.Put(byte[] credential, List<byte[]> records) -> put(credential, records);
-            case Request.Check(List<RecordId> ids) -> new Response.Holdings(reads.check(ids));
-            case Request.Get(List<RecordId> ids) -> reads.get(ids);
+            case Request.Check(List<RecordId> ids) -> new Response.Holdings(reads.check(ids, !isPeer));
+            case Request.Get(List<RecordId> ids) -> reads.get(ids, !isPeer);
             case Request.ListLog(byte[] _, Selection selection, Place after)
             when selection.kinds().isEmpty() ->
                 isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0) : notAllowed;

@@ -48,6 +48,10 @@ public record Entry(
         return new Entry(id, version, kind, box, expires, account, size, chunks, Optional.of(upTo), bytes);
     }
 
+    public Entry chargedTo(Tag other) {
+        return new Entry(id, version, kind, box, expires, other, size, chunks, floor, bytes);
+    }
+
     public boolean isTombstone() {
         return version == TOMBSTONE;
     }
