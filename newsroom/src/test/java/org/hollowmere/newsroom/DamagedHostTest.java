@@ -13,8 +13,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.Manifest;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.NewsroomPolicy;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -29,6 +29,7 @@ import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.work.ProofOfWork;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -403,7 +404,7 @@ class DamagedHostTest {
         var rows = new StringJoiner(",");
         for (Holding held : newsroom.itemsAt(1)) {
             long nonce = 0;
-            while (ProofOfWork.effort(Records.itemOf(held.id()), nonce) >= ProofOfWork.EFFORT_PER_ITEM) nonce++;
+            while (ProofOfWork.effort(Records.itemOf(held.id()), nonce) >= BaseEffort.PER_ITEM) nonce++;
             rows.add("(x'" + Encoding.hex(held.id()) + "', '" + HexFormat.of().toHexDigits(nonce) + "')");
         }
         return rows.toString();

@@ -21,6 +21,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.Item;
@@ -29,7 +30,6 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -53,6 +53,7 @@ import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.work.ProofOfWork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -273,7 +274,7 @@ class HostileHostTest {
             Item item = new FilesKey(Seed.generate(new SecureRandom()), today, today + 1, 1)
                     .describe(stranger.newsroom(), (_, length) -> new byte[length]);
             long unpaid = LongStream.iterate(0, nonce -> nonce + 1)
-                    .filter(nonce -> ProofOfWork.effort(item.id(), nonce) < ProofOfWork.baseEffort(item))
+                    .filter(nonce -> ProofOfWork.effort(item.id(), nonce) < BaseEffort.of(item))
                     .findFirst()
                     .orElseThrow();
             Credential notInRoster = Credential.sign(Seed.generate(new SecureRandom()), self, stranger.newsroom());

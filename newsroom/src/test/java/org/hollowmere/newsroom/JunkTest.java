@@ -18,10 +18,10 @@ import java.util.stream.LongStream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.MailboxTag;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
@@ -38,6 +38,7 @@ import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.work.ProofOfWork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -140,7 +141,7 @@ class JunkTest {
             FilesKey.Plaintext zeros = (_, length) -> new byte[length];
             Item item = key.describe(newsroom.invitation.newsroom(), zeros);
             long proof = LongStream.iterate(0, nonce -> nonce + 1)
-                    .filter(nonce -> ProofOfWork.effort(item.id(), nonce) / ProofOfWork.baseEffort(item) == 1)
+                    .filter(nonce -> ProofOfWork.effort(item.id(), nonce) / BaseEffort.of(item) == 1)
                     .findFirst()
                     .orElseThrow();
             try (HostChannel host =

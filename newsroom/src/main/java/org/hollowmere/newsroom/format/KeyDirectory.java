@@ -12,6 +12,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.EncryptionKey;
 
 /** A roster with its journalists' prekeys: all that is public about a newsroom. It can be taken from anyone. */
 public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {

@@ -13,7 +13,9 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 
 /**

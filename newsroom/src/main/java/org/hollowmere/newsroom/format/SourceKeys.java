@@ -3,6 +3,7 @@ package org.hollowmere.newsroom.format;
 import java.util.OptionalInt;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.Suite;
 
 /** Everything that follows from a source's {@link Phrase} at one newsroom. */

@@ -9,6 +9,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 
 /** What journalists need to know of a source: how to check their signature, where to reply, and under which key. */

@@ -6,13 +6,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.core.flow.RateMeter;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.work.ProofOfWork;
 
 /** What a caller must pay for space on a host, and whether there is any. It is used under the disk's lock. */
 final class Prices {

@@ -1,10 +1,10 @@
 package org.hollowmere.newsroom.host;
 
 import java.io.IOException;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.work.ProofOfWork;
 
 /** How full a host is. A tenth of its quota is for letters alone, so that text gets through when files do not. */
 record Usage(Space files, Space letters) {

@@ -15,8 +15,6 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.DecryptionKey;
-import org.hollowmere.newsroom.format.EncryptionKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -28,7 +26,9 @@ import org.hollowmere.newsroom.upgrade.OldDesk;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.EncryptionKey;
 
 /**
  * The secrets of a journalist's prekeys: made ahead, and erased by date. They come from a KDF chain with one step a week,

@@ -6,13 +6,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.FetchMark;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
@@ -26,6 +26,7 @@ import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
+import org.hollowmere.store.work.ProofOfWork;
 
 /** How the store names, files and charges a newsroom's records. */
 public record Records(NewsroomId newsroom) implements Format {
@@ -75,9 +76,9 @@ public record Records(NewsroomId newsroom) implements Format {
     /** How many times the base effort the record's proof has. Only mail and deletions have one. */
     public int paid(NewsroomRecord record) {
         return switch (record) {
-            case NewsroomRecord.Mail(long proof, Item item) -> paid(item.id(), proof, ProofOfWork.baseEffort(item));
+            case NewsroomRecord.Mail(long proof, Item item) -> paid(item.id(), proof, BaseEffort.of(item));
             case NewsroomRecord.Deletion(long proof, Tombstone tombstone) ->
-                paid(tombstone.item(newsroom), proof, ProofOfWork.EFFORT_PER_ITEM);
+                paid(tombstone.item(newsroom), proof, BaseEffort.PER_ITEM);
             default -> ProofOfWork.MAX_PRICE;
         };
     }

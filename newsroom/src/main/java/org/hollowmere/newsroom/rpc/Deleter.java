@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.node.problem.Problem;
@@ -17,6 +17,7 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.work.ProofSearch;
 
 /** Gives tombstones to the hosts that lack them, each with the proof of work that they ask for. */
 record Deleter(HostGroup hosts) {
@@ -77,7 +78,7 @@ record Deleter(HostGroup hosts) {
         var entries = new ArrayList<Entry>();
         long startedAt = Platform.current().nanoTime();
         for (Map.Entry<Tombstone, Integer> each : prices.entrySet()) {
-            try (var search = new ProofSearch(itemOf(each.getKey()), ProofOfWork.EFFORT_PER_ITEM)) {
+            try (var search = new ProofSearch(itemOf(each.getKey()), BaseEffort.PER_ITEM)) {
                 long proof = HostGroup.call(
                         () -> search.await(each.getValue(), hosts.limit().minus(Futures.since(startedAt))));
                 entries.add(hosts.records().entryOf(new NewsroomRecord.Deletion(proof, each.getKey())));

@@ -14,9 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Manifest;
-import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.text.Text;
@@ -34,6 +34,7 @@ import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal.Reason;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.store.work.ProofSearch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +177,7 @@ public final class Upload {
 
     private static Assurance run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener)
             throws Problem, InterruptedIOException {
-        try (var proofs = new ProofSearch(item.id(), ProofOfWork.baseEffort(item))) {
+        try (var proofs = new ProofSearch(item.id(), BaseEffort.of(item))) {
             var upload = new Upload(hosts, item, chunks, proofs);
             Task task = Platform.current().start(upload::talkToHosts);
             try {

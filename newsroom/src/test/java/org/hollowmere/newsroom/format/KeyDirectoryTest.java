@@ -8,7 +8,9 @@ import java.util.List;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.EncryptionKey;
 import org.junit.jupiter.api.Test;
 
 class KeyDirectoryTest {

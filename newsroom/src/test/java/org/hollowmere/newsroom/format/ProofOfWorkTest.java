@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.work.ProofOfWork;
 import org.junit.jupiter.api.Test;
 
 class ProofOfWorkTest {

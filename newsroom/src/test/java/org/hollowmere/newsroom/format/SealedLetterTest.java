@@ -8,6 +8,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Test;
 

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.work.ProofOfWork;
 import org.junit.jupiter.api.Test;
 
 /** Checks the code against the published vectors. What it computed is left in target/, for a deliberate change. */
@@ -50,8 +51,8 @@ class VectorsTest {
         var credential = Credential.sign(Example.ADA, Example.address(Example.seed(9)), Example.NEWSROOM);
         hex("credential of Ada", Encoding.bytesOf(credential::write));
         long nonce = 0;
-        while (ProofOfWork.effort(tip.id(), nonce) < ProofOfWork.baseEffort(tip)) nonce++;
-        text("base effort of tip", Long.toString(ProofOfWork.baseEffort(tip)));
+        while (ProofOfWork.effort(tip.id(), nonce) < BaseEffort.of(tip)) nonce++;
+        text("base effort of tip", Long.toString(BaseEffort.of(tip)));
         text("first proof for tip", Long.toString(nonce));
         text("its effort", Long.toString(ProofOfWork.effort(tip.id(), nonce)));
 

@@ -11,6 +11,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.Suite;
 
 /** The newsroom, source and letters of the test vectors. Nothing in it is random. */

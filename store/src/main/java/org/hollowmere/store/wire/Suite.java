@@ -32,7 +32,11 @@ public final class Suite {
     }
 
     public static byte[] sign(Seed signer, String label, byte[]... parts) {
-        return crypto().signer(signer.reveal()).sign(labelled(label, parts));
+        return sign(crypto().signer(signer.reveal()), label, parts);
+    }
+
+    public static byte[] sign(Crypto.Signer signer, String label, byte[]... parts) {
+        return signer.sign(labelled(label, parts));
     }
 
     public static void verify(byte[] signer, byte[] signature, String label, byte[]... parts) throws Malformed {

@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.format;
+package org.hollowmere.store.wire;
 
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
@@ -6,7 +6,6 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.store.wire.Suite;
 
 /** The secret half of an {@link EncryptionKey}. */
 public record DecryptionKey(Seed seed) {
@@ -15,7 +14,7 @@ public record DecryptionKey(Seed seed) {
     }
 
     /** The content key from the first of the slots that was made for this key. */
-    byte[] unwrap(List<byte[]> slots) throws Malformed {
+    public byte[] unwrap(List<byte[]> slots) throws Malformed {
         Crypto.KemKey kem = kem();
         EncryptionKey own = publicKey();
         for (byte[] slot : slots) {

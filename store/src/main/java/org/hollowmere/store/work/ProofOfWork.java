@@ -1,8 +1,9 @@
-package org.hollowmere.newsroom.format;
+package org.hollowmere.store.work;
 
 import java.util.Arrays;
 import org.hollowmere.core.crypto.Argon2id;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.wire.Suite;
@@ -17,22 +18,12 @@ public final class ProofOfWork {
 
     private static final Argon2id TRY = new Argon2id(1, 4);
 
-    /** The base effort of a tombstone, which the proof of its item always has. */
-    public static final int EFFORT_PER_ITEM = 32;
-
     /** So many arrivals in an hour add one to the price of a letter. */
     private static final int ARRIVALS_PER_STEP = 1000;
 
-    private static final int FILE_BYTES_PER_EFFORT = 128 << 10;
-    private static final int LETTER_BYTES_PER_EFFORT = 256;
     private static final int PRICE_STEPS = 16;
 
     private ProofOfWork() {}
-
-    public static long baseEffort(Item item) {
-        boolean files = item.header().kind() == Item.Kind.FILES;
-        return EFFORT_PER_ITEM + item.size() / (files ? FILE_BYTES_PER_EFFORT : LETTER_BYTES_PER_EFFORT);
-    }
 
     /** 1 until the space is half used, and then doubling with each further sixteenth. */
     public static int price(long used, long space) {
@@ -45,7 +36,7 @@ public final class ProofOfWork {
         return (int) Math.min(MAX_PRICE, price * (1 + Math.floor(arrivalsPerHour / ARRIVALS_PER_STEP)));
     }
 
-    public static long effort(ItemId item, long nonce) {
+    public static long effort(Id item, long nonce) {
         byte[] salt = Arrays.copyOf(Suite.hash("work salt"), Argon2id.SALT);
         byte[] hash = Platform.current()
                 .argon2id(TRY, new WireWriter().bytes(item.reveal()).i64(nonce).toBytes(), salt);

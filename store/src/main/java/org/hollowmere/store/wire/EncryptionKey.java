@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.format;
+package org.hollowmere.store.wire;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -7,14 +7,13 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.store.wire.Suite;
 
 /** An X25519 and an ML-KEM-768 public key. Whoever would read what is wrapped for it must break both. */
 public record EncryptionKey(byte[] agreement, byte[] kem) {
-    static final int SLOT = Crypto.KEY + Crypto.KEM_CIPHERTEXT + Crypto.KEY + Crypto.TAG;
+    public static final int SLOT = Crypto.KEY + Crypto.KEM_CIPHERTEXT + Crypto.KEY + Crypto.TAG;
 
     /** Keys that cannot be used are refused here, so that {@link #wrap} cannot fail. */
-    static EncryptionKey read(WireReader in) throws Malformed {
+    public static EncryptionKey read(WireReader in) throws Malformed {
         var key = new EncryptionKey(in.bytes(Crypto.KEY), in.bytes(Crypto.KEM_PUBLIC));
         byte[] anything = new byte[Crypto.KEY];
         var _ = Suite.crypto().agree(anything, key.agreement);
@@ -22,7 +21,7 @@ public record EncryptionKey(byte[] agreement, byte[] kem) {
         return key;
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         out.bytes(agreement).bytes(kem);
     }
 
@@ -31,7 +30,7 @@ public record EncryptionKey(byte[] agreement, byte[] kem) {
     }
 
     /** A slot, from which only the holder of the {@link DecryptionKey} gets {@code contentKey}. */
-    byte[] wrap(byte[] contentKey, RandomGenerator random) {
+    public byte[] wrap(byte[] contentKey, RandomGenerator random) {
         Crypto crypto = Suite.crypto();
         byte[] secret = Bytes.random(random, Crypto.KEY);
         byte[] ephemeral = crypto.agreementPublic(secret);
