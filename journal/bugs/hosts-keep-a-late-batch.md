@@ -16,9 +16,9 @@ Nothing is lost, and the sender was told `unknown`. But promise 1 says that noth
 **Fix.** Each host does what one copy does. Its first commit lists the rows as provisional. It then reads its clock, and its second commit keeps the rows that were in time and erases the others. It holds the disk's lock throughout,
 and erases the listed rows before any other use if a crash or an error comes between the two. That costs a small commit at each host, and no round trip. It needs nothing of the router, so it does not matter when that is killed.
 
-**The second way remains**, as [a bug of its own](one-hosts-copy-appears-later.md). The fix's author held that it is not late, since every copy descends from one that was on a host's disk before the deadline, as with one copy. A second reader did not agree.
+**The second way remained**, as [a bug of its own](one-hosts-copy-appears-later.md). The fix's author held that it is not late, since every copy descends from one that was on a host's disk before the deadline, as with one copy. A second reader did not agree.
 
-**Options that lost.** Neither was built.
+**Options that lost.** Neither was built then. The second [has been since](../decisions/closing-a-writers-log.md).
 
 | option | why not |
 | --- | --- |

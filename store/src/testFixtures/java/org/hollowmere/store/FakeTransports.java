@@ -6,6 +6,7 @@ import java.nio.channels.Channel;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
@@ -40,6 +42,9 @@ public final class FakeTransports {
     public volatile int daysAhead;
     public volatile boolean offline;
     public volatile boolean congested;
+    /** When peers were last heard, by {@link System#nanoTime}. */
+    public volatile Optional<Long> heardAt = Optional.empty();
+
     public volatile boolean lacksSafeRoute;
 
     /** How far the network's clock is ahead of the machines' own. */
@@ -75,6 +80,17 @@ public final class FakeTransports {
             @Override
             public long now() {
                 return FakeTransports.this.now();
+            }
+
+            // All have one clock.
+            @Override
+            public long surelyPast() {
+                return now();
+            }
+
+            @Override
+            public Optional<Duration> silenceOf(Address peer) {
+                return heardAt.map(Futures::since);
             }
 
             @Override

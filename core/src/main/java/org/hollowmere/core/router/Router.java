@@ -7,6 +7,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Deferrable;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,9 @@ public interface Router {
 
     /** In Unix milliseconds. It is synchronised whenever a message is handed over. */
     long networkTime();
+
+    /** The same time, with the bounds of its error. */
+    NetworkTime clock();
 
     /** When it last accepted a packet from any router, or {@link Long#MIN_VALUE} if it never has. */
     long heardAt();

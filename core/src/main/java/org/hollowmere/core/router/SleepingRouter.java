@@ -12,6 +12,7 @@ import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.TunnelPool;
 import org.hollowmere.core.wire.Endpoint;
@@ -210,6 +211,11 @@ final class SleepingRouter implements Router, Calls.Device {
     @Override
     public long networkTime() {
         return router.networkTime();
+    }
+
+    @Override
+    public NetworkTime clock() {
+        return router.clock();
     }
 
     @Override

@@ -123,7 +123,9 @@ public final class Mailbox implements Destination.Listener {
     public void findReadersLabels(int limit, Consumer<List<String>> found) {
         MailboxCursor asker = Objects.requireNonNull(cursor);
         Timer giveUp = loop.after(LONGEST_RETRYING_MILLIS, () -> {
-            if (asker == cursor) stopReader(Objects.requireNonNullElseGet(lastTrouble, this::whySlow));
+            if (asker == cursor)
+                stopReader(
+                        unavailable != null ? unavailable : Objects.requireNonNullElseGet(lastTrouble, this::whySlow));
         });
         acks.afterPending(() -> findLabelsFor(asker, limit, labels -> {
             giveUp.cancel();
@@ -292,8 +294,8 @@ public final class Mailbox implements Destination.Listener {
     private void lookAgain() {
         MailStore store = jobs.store();
         if (store == null || !store.storage().isRemote()) return;
-        store.storage().forgetWhatIsKnown();
-        if (cursor != null) cursor.lookAgain();
+        store.lookAgain();
+        if (cursor != null) cursor.onStored();
     }
 
     private void onSlowWrite() {

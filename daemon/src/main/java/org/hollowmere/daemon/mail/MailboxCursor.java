@@ -6,9 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
-import org.hollowmere.node.Reactor;
+import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
@@ -25,6 +26,7 @@ public final class MailboxCursor {
 
     private final Reader reader;
     private final Timer retry;
+    private final Timer closeAgain;
     private final StorageJobs jobs;
     private final MailStore.Pass pass;
     private final AckQueue acks;
@@ -38,13 +40,18 @@ public final class MailboxCursor {
     private long shownUpTo;
     private boolean unread = true;
     private boolean fetching;
+    private boolean closing;
     private boolean begun;
     private boolean ended;
 
     MailboxCursor(
-            Reader reader, Reactor reactor, StorageJobs jobs, MailStore.Pass pass, AckQueue acks, long shownBefore) {
+            Reader reader, RouterLoop loop, StorageJobs jobs, MailStore.Pass pass, AckQueue acks, long shownBefore) {
         this.reader = reader;
-        retry = reactor.timer(this::proceed);
+        retry = loop.timer(this::proceed);
+        // On a router that sleeps, that would keep each call going. It closes whenever it has looked for mail.
+        closeAgain = loop.timer(() -> {
+            if (!loop.router().sleep().isEnabled()) closeOtherLogs();
+        });
         this.jobs = jobs;
         this.pass = pass;
         this.acks = acks;
@@ -83,12 +90,6 @@ public final class MailboxCursor {
         proceed();
     }
 
-    /** Another router may have stored mail. */
-    void lookAgain() {
-        pass.lookAgain();
-        onStored();
-    }
-
     /** It reads only after earlier readers' acks, or it would show what they have acknowledged. */
     void begin() {
         acks.afterPending(() -> {
@@ -100,6 +101,7 @@ public final class MailboxCursor {
     /** Ends the pass. Returns the highest number that may have been shown. */
     long end() {
         ended = true;
+        closeAgain.cancel();
         fetched.clear();
         return shownUpTo;
     }
@@ -110,7 +112,22 @@ public final class MailboxCursor {
         if (ended) return;
         unread |= !result.messages.isEmpty();
         fetched.addAll(result.messages);
+        if (result.messages.isEmpty() && !closeAgain.isSet()) closeOtherLogs();
         proceed();
+    }
+
+    /** A reader that has seen all takes silence for absence. So what may still turn up is shown or made void as it falls due. */
+    private void closeOtherLogs() {
+        MailStore store = jobs.store();
+        if (ended || closing || store == null || !store.hasOpenLogs()) return;
+        closing = true;
+        jobs.run(MailStore::closeOtherLogs, this::onClosed, _ -> onClosed(!jobs.isStopped()));
+    }
+
+    private void onClosed(boolean mayGoOn) {
+        closing = !mayGoOn;
+        if (mayGoOn && !ended) closeAgain.after(LogRecovery.EVERY_MILLIS);
+        onStored();
     }
 
     private void show() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.DISK_FULL;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.OVER_QUOTA;
@@ -37,8 +38,10 @@ import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.mail.box.Import;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
+import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Stamp;
 import org.hollowmere.daemon.mail.box.Storage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.daemon.mail.hosts.HostedStorage;
@@ -69,7 +72,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
 @Tag("slow")
@@ -253,7 +255,6 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/one-hosts-copy-appears-later.md")
     void aFailedMessageThatAReaderHasNotFoundDoesNotAppearLater() throws Exception {
         leaveOnACutOffHost(keyed(1, "failed"));
         assertThat(texts()).isEmpty();
@@ -264,7 +265,6 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/one-hosts-copy-appears-later.md")
     void norDoesItTakeThePlaceOfItsResend() throws Exception {
         leaveOnACutOffHost(keyed(1, "failed"));
         assertThat(storeAt(MINUTE, keyed(1, "sent again"))).containsExactly(SAFE);
@@ -273,6 +273,82 @@ class HostedMailTest extends MailStories {
         healAndReopen();
 
         assertThat(texts()).containsExactly("sent again");
+    }
+
+    @Test
+    void norIfItWasNotYetDueWhenItsResendWasShown() throws Exception {
+        leaveOnACutOffHost(keyed(1, "failed"), HOUR);
+        assertThat(storeAt(HOUR, keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("sent again");
+
+        healAndReopen();
+
+        assertThat(texts()).containsExactly("sent again");
+        removeAll(HOUR);
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aFailedMessageThatFallsDueWhileAReaderWaitsDoesNotAppearLater() throws Exception {
+        leaveOnACutOffHost(stored("a", 0, "failed"), HOUR);
+        assertThat(texts()).isEmpty();
+        assertThat(store.hasOpenLogs()).isTrue();
+        network.daysAhead = 1;
+        store.closeOtherLogs();
+        assertThat(store.hasOpenLogs()).isFalse();
+
+        healAndReopen();
+
+        assertThat(texts()).isEmpty();
+        assertThat(store.storage().list(Storage.Section.PARCELS, Position.START).items())
+                .isEmpty();
+    }
+
+    @Test
+    void mailThatAnUnnoticedRouterConfirmsBeforeItIsDueIsShownAndOutlastsTheClosing() throws Exception {
+        for (int seq = 0; seq < 4; seq++) store(stored("a", seq, "x".repeat(20_000)));
+        try (var next = new MailStore(open())) {
+            MailStore.Pass pass = next.newPass();
+            while (!pass.read().isEmpty()) {}
+            assertThat(storeAt(MINUTE, stored("b", 0, "confirmed"))).containsExactly(SAFE);
+            network.daysAhead = 1;
+
+            next.closeOtherLogs();
+
+            assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly("b");
+        }
+        reopen();
+        assertThat(texts()).hasSize(5).endsWith("confirmed");
+    }
+
+    @Test
+    void aWaitingReaderIsShownWhatAnotherRunStoresInItsFirstMinute(@TempDir Path data) throws Exception {
+        var reader = new FakeReader();
+        try (Daemon daemon = LoneRouter.start(data);
+                var next = new MailStore(open())) {
+            assertThat(Mail.texts(next)).isEmpty();
+            assertThat(storeAt(HOUR, stored("a", 0, "in time"))).containsExactly(SAFE);
+            Mailbox mailbox = Mail.online(daemon, "box", next);
+
+            daemon.loop().execute(() -> mailbox.attach(reader));
+
+            assertThat(reader.shown.take().stream()).isEqualTo("a");
+        }
+    }
+
+    @Test
+    void aClockThatWasAheadMakesNoConfirmedMailVoid() throws Exception {
+        var hosts = (HostedStorage) store.storage();
+        assertThatThrownBy(() -> hosts.writeClosing(network.now() + HOUR, new byte[9]))
+                .isInstanceOf(StorageFailure.class);
+        network.daysAhead = 1;
+        assertThat(texts()).isEmpty();
+        network.daysAhead = 0;
+        reopen();
+
+        assertThat(storeAt(MINUTE, stored("a", 0, "the closing would exclude it")))
+                .containsExactly(LATE);
     }
 
     @Test
@@ -646,6 +722,33 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void deadHostsAreNotCalledSlowBecauseTheLineIsFull() throws Exception {
+        network.congested = true;
+        for (int host = 0; host < 3; host++) group.kill(host);
+
+        assertThat(whyProbeFails()).isEqualTo(StorageFailure.Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void hostsAreSlowOnlyUntilTheyHaveNotBeenHeardForAWholeProbe() {
+        network.congested = true;
+        network.tap = (from, _, _) -> {
+            if (from.equals(caller)) throw new IOException("no_capacity");
+        };
+        network.heardAt = Optional.of(System.nanoTime() + Duration.ofHours(1).toNanos());
+        assertThat(whyProbeFails()).isEqualTo(StorageFailure.Kind.CONGESTED);
+
+        network.heardAt = Optional.of(System.nanoTime() - Duration.ofHours(1).toNanos());
+        var greetings = new AtomicLong();
+        network.tap = (from, to, _) -> {
+            if (from.equals(caller) && to.equals(group.address(0))) greetings.incrementAndGet();
+            if (from.equals(caller)) throw new IOException("no_capacity");
+        };
+        assertThat(whyProbeFails()).isEqualTo(StorageFailure.Kind.UNAVAILABLE);
+        assertThat(greetings).as("it does not wait for 25 retries again").hasValueLessThan(5);
+    }
+
+    @Test
     void shortMailDoesNotWaitForLongWritesThatAreHeldUp(@TempDir Path data) throws Exception {
         var released = new CompletableFuture<Boolean>();
         network.tap = (from, _, request) -> {
@@ -714,12 +817,21 @@ class HostedMailTest extends MailStories {
         assertThat(texts()).containsExactly("unread", "new");
     }
 
-    /** The mailbox's router is killed before it can take the message back. */
+    private StorageFailure.Kind whyProbeFails() {
+        return catchThrowableOfType(StorageFailure.class, store.storage()::probe)
+                .kind();
+    }
+
     private void leaveOnACutOffHost(Arrival arrival) throws Exception {
+        leaveOnACutOffHost(arrival, 0);
+    }
+
+    /** The mailbox's router is killed before it can take the message back. */
+    private void leaveOnACutOffHost(Arrival arrival, long time) throws Exception {
         network.tap = (from, to, _) -> {
             if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
         };
-        assertThat(store(hurried(arrival))).containsExactly(LATE);
+        assertThat(storeAt(time, hurried(arrival))).containsExactly(LATE);
         store.close();
         cutOff(0);
         reopen();

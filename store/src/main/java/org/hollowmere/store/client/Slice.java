@@ -74,10 +74,7 @@ public record Slice(List<Found> found, Optional<Found> floor, Optional<RecordId>
                         .thenComparingLong(Entry::version))
                 .map(it -> new Found(it, holders.getOrDefault(lineOf(it), 1)));
         Optional<RecordId> erased = floor.flatMap(it -> it.entry().floor());
-        Optional<RecordId> end = parts.stream()
-                .filter(Part::more)
-                .map(part -> part.lines.getLast().id)
-                .min(RecordId.ORDER);
+        Optional<RecordId> end = endOf(parts);
         var found = new ArrayList<Found>();
         for (Line line : highest.values()) {
             if (!isAbove(line.id, erased)) continue;
@@ -89,6 +86,14 @@ public record Slice(List<Found> found, Optional<Found> floor, Optional<RecordId>
         }
         return Optional.of(
                 new Slice(found, floor, end.map(id -> isAbove(id, erased) ? id : erased.orElseThrow()), quorum));
+    }
+
+    /** The id up to which every host has listed, unless all have reached the end. */
+    static Optional<RecordId> endOf(Collection<Part> parts) {
+        return parts.stream()
+                .filter(Part::more)
+                .map(part -> part.lines.getLast().id)
+                .min(RecordId.ORDER);
     }
 
     private static Line lineOf(Entry entry) {

@@ -1,8 +1,11 @@
 package org.hollowmere.store.rpc;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
@@ -16,6 +19,16 @@ public interface RpcTransport {
 
     /** Unix milliseconds as the network agrees on them. Fails while the router is not sure. */
     long now() throws IOException;
+
+    /** For judging a deadline: {@link #now}, and whatever a slow line may have taken from it. */
+    default long latest() throws IOException {
+        return now();
+    }
+
+    /** A time that every router's {@link #latest} has reached. */
+    default long surelyPast() throws IOException {
+        return now() - 2 * NetworkTime.MAX_ERROR_MILLIS;
+    }
 
     default Today today() throws IOException {
         return new Today(Days.of(now()), Days.of(Platform.current().wallClock()));
@@ -36,7 +49,12 @@ public interface RpcTransport {
         return lacksSafeRoute() && !isOffline();
     }
 
-    /** Whether congestion explains why that peer has yet to answer a call, so that its silence is no sign that it is away. */
+    /** How long ago that peer last answered a call, or its router took a part of one. Empty if neither is known to have. */
+    default Optional<Duration> silenceOf(Address peer) {
+        return Optional.empty();
+    }
+
+    /** Whether congestion could explain that peer's silence. It shows nothing about whether the peer is up. */
     default boolean isCongested(Address peer) {
         return false;
     }

@@ -1,5 +1,7 @@
 package org.hollowmere.store.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.Channel;
 import java.time.Duration;
@@ -10,17 +12,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
-import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -32,14 +38,17 @@ public final class StreamNetwork implements RpcTransport {
     public static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
 
     private static final long NOT_FOUND = Long.MIN_VALUE;
+    private static final long SAMPLE_EVERY_MILLIS = 1_000;
 
     private final RouterLoop loop;
     private final Destination destination;
     private final @Nullable StreamServer server;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final Map<Stream, StreamChannel> channels = new HashMap<>();
-    /** When each peer that it has called last answered, or {@link #NOT_FOUND}. They are a group's few hosts. */
-    private final Map<Address, Long> heardAt = new HashMap<>();
+    /** When each peer that it has called was last heard, or {@link #NOT_FOUND}. They are a group's few hosts. */
+    private final Map<Address, Long> heardAt = new ConcurrentHashMap<>();
+
+    private final Timer sampling;
 
     private boolean duplicated;
 
@@ -47,6 +56,7 @@ public final class StreamNetwork implements RpcTransport {
     public StreamNetwork(RouterLoop loop, Seed keys, @Nullable StreamServer server) throws Refused {
         this.loop = loop;
         this.server = server;
+        sampling = loop.timer(this::sampleProgress);
         destination = loop.destinations().open(keys, server != null, new Events());
     }
 
@@ -60,13 +70,30 @@ public final class StreamNetwork implements RpcTransport {
         return destination.address();
     }
 
-    /** A client waits while its router doubts the time. A host does not, since its callers can ask another. */
     @Override
     public long now() throws IOException {
+        return time(NetworkTime::now);
+    }
+
+    @Override
+    public long latest() throws IOException {
+        return time(NetworkTime::latest);
+    }
+
+    @Override
+    public long surelyPast() throws IOException {
+        return time(NetworkTime::earliest) - 2 * NetworkTime.MAX_ERROR_MILLIS;
+    }
+
+    /** A client waits while its router doubts the time. A host does not, since its callers can ask another. */
+    private long time(Function<NetworkTime, Long> reading) throws IOException {
         for (long began = Platform.current().nanoTime();
                 ;
                 Futures.sleep(timeouts().retry())) {
-            Optional<Long> time = Futures.await(loop.submit(this::networkTime));
+            Optional<Long> time =
+                    Futures.await(loop.submit(() -> Optional.of(loop.router().clock())
+                            .filter(NetworkTime::isSynchronised)
+                            .map(reading)));
             if (time.isPresent()) return time.get();
             if (server != null || Futures.hasPassed(JOIN_TIMEOUT, began)) {
                 throw new IOException("the router does not know the time yet");
@@ -95,9 +122,16 @@ public final class StreamNetwork implements RpcTransport {
     }
 
     @Override
+    public Optional<Duration> silenceOf(Address peer) {
+        return Optional.ofNullable(heardAt.get(peer))
+                .filter(at -> at != NOT_FOUND)
+                .map(at -> Duration.ofMillis(Deadline.monotonicClock() - at));
+    }
+
+    @Override
     public boolean isCongested(Address peer) {
         try {
-            return Futures.await(loop.submit(() -> isSlow(peer)));
+            return Futures.await(loop.submit(() -> isHeldBack(peer)));
         } catch (IOException _) {
             return false;
         }
@@ -122,22 +156,23 @@ public final class StreamNetwork implements RpcTransport {
         loop.execute(destination::close);
     }
 
-    /** It is answering earlier calls, or else ours cannot get out, and floodfills have not said that it is gone. */
-    private boolean isSlow(Address peer) {
+    /** Our calls cannot get out, and floodfills have not said that it is gone. */
+    private boolean isHeldBack(Address peer) {
         long lately = loop.now() - timeouts().straggler().toMillis();
         long heard = heardAt.getOrDefault(peer, lately);
         if (heard == NOT_FOUND || loop.router().heardAt() < lately) return false;
         Bottleneck bottleneck = destination.status().heldBackBy();
-        return heard > lately
-                || bottleneck == Bottleneck.RELAYS
-                || (bottleneck == Bottleneck.LINE && destination.isReady());
+        return bottleneck == Bottleneck.RELAYS || (bottleneck == Bottleneck.LINE && destination.isReady());
     }
 
-    private Optional<Long> networkTime() {
-        RouterStatus status = loop.router().status();
-        return status.clockSynchronised()
-                ? Optional.of(loop.wallClock() - status.wallClockErrorMillis())
-                : Optional.empty();
+    /** No event tells of the acknowledgement of a part of a message. */
+    private void sampleProgress() {
+        for (StreamChannel channel : channels.values()) {
+            long bytes = requireNonNull(channel.stream).bytesAcknowledged();
+            if (bytes != channel.sampledBytes) heardAt.put(channel.peer, loop.now());
+            channel.sampledBytes = bytes;
+            if (!channel.unanswered.isEmpty()) sampling.after(SAMPLE_EVERY_MILLIS);
+        }
     }
 
     private record Piece(byte[] bytes, boolean isFirst, CompletableFuture<byte[]> call) {}
@@ -149,6 +184,7 @@ public final class StreamNetwork implements RpcTransport {
         private final Deque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>();
         private Pieces responses = new Pieces();
         private @Nullable Stream stream;
+        private long sampledBytes;
 
         StreamChannel(Address peer) {
             this.peer = peer;
@@ -193,7 +229,9 @@ public final class StreamNetwork implements RpcTransport {
                 if (stream == null) {
                     stream = destination.connect(peer);
                     channels.put(stream, this);
+                    sampledBytes = 0;
                 }
+                if (!sampling.isSet()) sampling.after(SAMPLE_EVERY_MILLIS);
                 while (!unsent.isEmpty() && stream.hasRoomFor(unsent.element().bytes.length)) {
                     stream.send(new Message(unsent.remove().bytes));
                 }

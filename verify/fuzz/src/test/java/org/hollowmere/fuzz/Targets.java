@@ -17,6 +17,7 @@ import org.hollowmere.core.tunnel.relay.FrameTarget;
 import org.hollowmere.daemon.ApiTarget;
 import org.hollowmere.daemon.bytes.AddressTarget;
 import org.hollowmere.daemon.bytes.ByteStreamTarget;
+import org.hollowmere.daemon.mail.box.MailRecordTarget;
 import org.hollowmere.daemon.sam.SamTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
 import org.hollowmere.newsroom.NewsroomTarget;
@@ -41,6 +42,7 @@ enum Targets {
     LETTER_COST(LetterCostTarget::new),
     LINK(LinkTarget::new),
     LINK_SEQUENCES(LinkSequenceTarget::new),
+    MAIL_RECORDS(MailRecordTarget::new),
     NETWORK(NetworkTarget::new),
     NEWSROOM(NewsroomTarget::new),
     PLACES(PlaceTarget::new),

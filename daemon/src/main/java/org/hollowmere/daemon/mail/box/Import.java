@@ -51,7 +51,7 @@ public final class Import implements Closeable {
                 && parcel.hasRoomOnDiskFor(message);
         if (parcel == null || !continues) {
             endParcel();
-            parcel = new Parcel(positions.next(0), message.label(), message.from(), UNDATED, new ArrayList<>());
+            parcel = new Parcel(positions.next(0), message.label(), message.from(), UNDATED);
         }
         parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
 import org.hollowmere.daemon.mail.box.MailStore.Verdict;
 import org.hollowmere.daemon.mail.box.Storage.Item;
@@ -18,6 +19,7 @@ final class Intake {
     private final Storage storage;
     private final OwnRecords own;
     private final KeyIndex keys;
+    private final LongSupplier clock;
     private final long networkTime;
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Parcel> parcels = new ArrayList<>();
@@ -27,11 +29,12 @@ final class Intake {
     /** Those with a parcel. What a stream has before that is confirmed by its key, whatever becomes of the write. */
     private final List<Integer> dependOnTheWrite = new ArrayList<>();
 
-    Intake(Storage storage, OwnRecords own, KeyIndex keys, long networkTime) {
+    Intake(Storage storage, OwnRecords own, KeyIndex keys, LongSupplier clock) {
         this.storage = storage;
         this.own = own;
         this.keys = keys;
-        this.networkTime = networkTime;
+        this.clock = clock;
+        networkTime = clock.getAsLong();
     }
 
     /** Returns the result for each message, in order. */
@@ -90,15 +93,21 @@ final class Intake {
     private Parcel parcelFor(StoredMessage message) {
         Parcel parcel = byStream.get(message.stream());
         if (parcel != null && (storage.isRemote() || parcel.hasRoomOnDiskFor(message))) return parcel;
-        parcel = new Parcel(
-                own.nextParcel(networkTime), message.label(), message.from(), networkTime, new ArrayList<>());
+        parcel = new Parcel(own.nextParcel(networkTime), message.label(), message.from(), networkTime);
         parcels.add(parcel);
         byStream.put(message.stream(), parcel);
         return parcel;
     }
 
+    /** The clock is read last, so a freeze makes the recorded deadline later than the one that the receipt is judged by. */
+    private Parcel withAttempt(Parcel parcel) {
+        long left = Objects.requireNonNull(deadlines.get(parcel.position())).millisLeft();
+        return parcel.with(new Parcel.Attempt(left + clock.getAsLong(), own.decidedUpTo()));
+    }
+
     /** Adds why streams have failed. A sender chooses its deadline, so one that is near must not fail the others. */
     private void write(Map<String, StorageFailure> failures) throws StorageFailure {
+        if (storage.isRemote()) parcels.replaceAll(this::withAttempt);
         List<Item> items =
                 parcels.stream().flatMap(parcel -> parcel.toItems().stream()).toList();
         Map<Position, StorageFailure> refused = storage.append(items, deadlines, networkTime);

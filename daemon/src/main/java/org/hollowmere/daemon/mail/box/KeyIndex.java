@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyIndex {
     static final String KEYS = "CREATE TABLE keys (digest BLOB PRIMARY KEY, stored_at, parcel, seq) WITHOUT ROWID";
+    static final String PINS = "CREATE TABLE pins (digest BLOB PRIMARY KEY, stored_at, parcel, seq) WITHOUT ROWID";
     static final String RECORDS = "CREATE TABLE key_records (position BLOB PRIMARY KEY, newest, charge) WITHOUT ROWID";
 
     private static final int CHARGE_PER_KEY = 64;
@@ -34,9 +35,12 @@ final class KeyIndex {
     private final Storage storage;
     private final Scratch scratch;
     private final OwnRecords own;
+    /** Pins have a writer of their own, since another thread writes keys meanwhile. */
+    private final OwnRecords pinWriter = new OwnRecords(() -> Import.EPOCH + 1);
     /** For each writer, the last of its records that has been loaded. It writes them one after the other. */
     private final Map<Long, Position> loaded = new HashMap<>();
 
+    private volatile boolean hasPins;
     private long charged;
     private @Nullable Long measuredAt;
     private boolean isLoaded;
@@ -57,7 +61,9 @@ final class KeyIndex {
                 Position position = item.name().position();
                 after = loaded.merge(
                         position.writer(), position, (last, _) -> last.count() >= position.count() ? last : position);
-                if (after == position) add(position, MessageKey.parse(item.body()));
+                if (after != position) continue;
+                if (item.version() == KeyPin.RECORD_VERSION) addPins(position, KeyPin.parse(item.body()));
+                else add(position, MessageKey.parse(item.body()));
             }
             if (!page.more()) break;
         }
@@ -80,6 +86,26 @@ final class KeyIndex {
         scratch.update("REPLACE INTO key_records VALUES (?, ?, ?)", record, newest, charge);
     }
 
+    boolean has(KeyPin pin) throws StorageFailure {
+        String sql = "SELECT count(*) FROM pins WHERE digest = ? AND parcel = ? AND seq = ?";
+        return hasPins && scratch.number(sql, pin.key().digest(), pin.parcel(), pin.seq()) > 0;
+    }
+
+    boolean isPinned(Position parcel) throws StorageFailure {
+        return scratch.number("SELECT count(*) FROM pins WHERE parcel = ?", parcel) > 0;
+    }
+
+    void write(List<KeyPin> pins, long networkTime) throws StorageFailure {
+        synchronized (pinWriter) {
+            for (int from = 0; from < pins.size(); from += KeyPin.MAX_PER_RECORD) {
+                List<KeyPin> some = pins.subList(from, Math.min(pins.size(), from + KeyPin.MAX_PER_RECORD));
+                var name = new Name(Section.KEYS, pinWriter.next(networkTime));
+                storage.write(List.of(new Item(name, KeyPin.RECORD_VERSION, KeyPin.toBytes(some))));
+                addPins(name.position(), some);
+            }
+        }
+    }
+
     /** Whether a message with that key need not be stored. False if that is not known yet. */
     synchronized boolean has(byte[] digest, long networkTime) throws StorageFailure {
         Known known = find(digest, Position.START, 0);
@@ -88,14 +114,20 @@ final class KeyIndex {
 
     /** Before {@link #claim}: a letter may be dropped as a repeat only if the one that it repeats stays. It may wait for hosts. */
     void secureOriginalOf(Parcel parcel, Parcel.Letter letter) throws StorageFailure {
+        if (hasPins) {
+            scratch.update("""
+                    REPLACE INTO keys SELECT * FROM pins WHERE digest = ?1 AND abs(stored_at - ?2) <= ?3
+                    AND NOT EXISTS (SELECT 1 FROM keys WHERE digest = ?1 AND stored_at >= pins.stored_at - ?3)""", letter.digest(), parcel.storedAt(), MessageKey.LIFE_MILLIS);
+        }
         Known known = find(letter.digest(), parcel.position(), letter.seq());
         if (known == null || known.parcel == null || known.parcel.equals(parcel.position()) || !mayBeTakenBack(known))
             return;
-        if (!storage.keep(known.parcel))
-            scratch.update("DELETE FROM keys WHERE digest = ? AND parcel = ?", letter.digest(), known.parcel);
+        if (storage.keep(known.parcel)) return;
+        scratch.update("DELETE FROM pins WHERE digest = ? AND parcel = ?", letter.digest(), known.parcel);
+        scratch.update("DELETE FROM keys WHERE digest = ? AND parcel = ?", letter.digest(), known.parcel);
     }
 
-    /** Whether a stored letter is the one that is shown of those with its key. The first that is asked about is. */
+    /** Whether a stored letter is the one that is shown of those with its key. Unless one is pinned, the first that is asked about is. */
     synchronized boolean claim(Parcel parcel, Parcel.Letter letter) throws StorageFailure {
         Known known = find(letter.digest(), parcel.position(), letter.seq());
         if (known != null && Math.abs(parcel.storedAt() - known.storedAt) <= MessageKey.LIFE_MILLIS)
@@ -138,6 +170,20 @@ final class KeyIndex {
 
     synchronized void forgetExpiredBy(long time) throws StorageFailure {
         scratch.update("DELETE FROM keys WHERE stored_at < ?", time - MessageKey.LIFE_MILLIS);
+        scratch.update("DELETE FROM pins WHERE stored_at < ?", time - MessageKey.LIFE_MILLIS);
+    }
+
+    /** Of two pins for one key the later counts: its writer would have followed the earlier, had that been confirmed. */
+    private synchronized void addPins(Position record, List<KeyPin> pins) throws StorageFailure {
+        long newest = 0;
+        for (KeyPin pin : pins) {
+            MessageKey key = pin.key();
+            scratch.update(
+                    "REPLACE INTO pins VALUES (?, ?, ?, ?)", key.digest(), key.storedAt(), pin.parcel(), pin.seq());
+            newest = Math.max(newest, key.storedAt());
+        }
+        scratch.update("REPLACE INTO key_records VALUES (?, ?, 0)", record, newest);
+        hasPins = true;
     }
 
     /** Another run's unread message may have had no receipt. */
@@ -160,7 +206,7 @@ final class KeyIndex {
     private KeyReserve reserve(long networkTime) throws StorageFailure {
         if (reserve != null) return reserve;
         long size = storage.quotaBytes() / CHARGE_PER_KEY / QUOTA_PER_RESERVE;
-        long fullAt = hasHadRoom ? networkTime : scratch.number("SELECT max(newest) FROM key_records");
+        long fullAt = hasHadRoom ? networkTime : scratch.number("SELECT max(newest) FROM key_records WHERE charge > 0");
         reserve = new KeyReserve(size, MessageKey.LIFE_MILLIS, fullAt);
         if (!hasHadRoom) reserve.empty();
         return reserve;

@@ -4,8 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
@@ -13,6 +17,7 @@ import org.hollowmere.daemon.mail.box.Storage.Page;
 import org.hollowmere.daemon.mail.box.Storage.Section;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.node.Deadline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a mailbox over its {@link Storage}. It begins knowing nothing, and can store mail at once: a message that was
@@ -76,52 +81,75 @@ public final class MailStore implements AutoCloseable {
     /** One reader's way through the mail: first that of other runs, and then this run's as it comes. */
     public final class Pass {
         private final long id = passes.incrementAndGet();
-        private volatile boolean wantsOthers = true;
         /** What is marked as shown outlasts a failure in the middle of its page. */
         private final List<Shown> found = new ArrayList<>();
 
+        private final List<KeyPin> unpinned = new ArrayList<>();
+        private long looks = -1;
         private boolean inOthers;
         private Position after = Position.START;
         private long ownUpTo;
 
         /** Another router has the same keys, and may have stored mail. Any thread may call it. */
         public void lookAgain() {
-            wantsOthers = true;
+            MailStore.this.lookAgain();
         }
 
         /** The next few messages; none if the reader has seen them all. */
         public List<Shown> read() throws StorageFailure {
             return checked(() -> {
-                while (found.isEmpty() && readPage(found)) {}
+                while (found.isEmpty() && readPage()) {}
+                if (recovery != null) {
+                    unlessRefused(() -> {
+                        if (!unpinned.isEmpty()) keys.write(unpinned, recovery.surelyPast());
+                        if (found.isEmpty() && !hasBegunToClose.getAndSet(true)) recovery.closeAsListed();
+                        return true;
+                    });
+                }
+                unpinned.clear();
                 List<Shown> shown = List.copyOf(found);
                 found.clear();
                 return shown;
             });
         }
 
-        private boolean readPage(List<Shown> shown) throws StorageFailure, Malformed {
-            if (wantsOthers && !inOthers) {
+        private boolean readPage() throws StorageFailure, Malformed {
+            long wanted = looksWanted.get();
+            if (looks < wanted && !inOthers) {
                 load();
-                wantsOthers = false;
+                looks = wanted;
                 inOthers = true;
                 after = Position.START;
             }
             if (inOthers) {
-                after = listOthers(after, id, shown);
+                after = listOthers(after, this::show);
                 inOthers = !after.equals(Position.START);
                 return true;
             }
             long upTo = own.settledUpTo();
             if (ownUpTo >= upTo) return false;
             List<Parcel> kept = own.take(ownUpTo, upTo);
-            if (kept == null) upTo = listOwn(upTo, shown);
-            else for (Parcel parcel : kept) shown.addAll(parcels.add(parcel, id));
+            if (kept == null) upTo = listOwn(upTo);
+            else for (Parcel parcel : kept) show(parcel);
             ownUpTo = upTo;
             ownIndexedUpTo = Math.max(ownIndexedUpTo, upTo);
             return true;
         }
 
-        private long listOwn(long upTo, List<Shown> shown) throws StorageFailure, Malformed {
+        private void show(Parcel parcel) throws StorageFailure {
+            List<Shown> shown = parcels.add(parcel, id);
+            found.addAll(shown);
+            if (recovery == null || !recovery.mayBeOvertaken(parcel)) return;
+            Set<Long> seqs = shown.stream().map(it -> it.message().seq()).collect(Collectors.toSet());
+            for (Parcel.Letter letter : parcel.letters()) {
+                if (letter.digest().length == 0 || !seqs.contains(letter.seq())) continue;
+                var pin =
+                        new KeyPin(new MessageKey(letter.digest(), parcel.storedAt()), parcel.position(), letter.seq());
+                if (!keys.has(pin)) unpinned.add(pin);
+            }
+        }
+
+        private long listOwn(long upTo) throws StorageFailure, Malformed {
             List<Position> hidden = own.hidden();
             Position end = own.at(upTo);
             for (Position from = own.at(ownUpTo); ; ) {
@@ -131,7 +159,7 @@ public final class MailStore implements AutoCloseable {
                     from = item.name().position();
                     if (!own.has(from) || from.count() > upTo) continue;
                     reached = from.count();
-                    if (!hidden.contains(from)) shown.addAll(parcels.add(Parcel.of(item), id));
+                    if (!hidden.contains(from)) show(Parcel.of(item));
                 }
                 if (!page.more() || from.compareTo(end) >= 0) return upTo;
                 if (reached > ownUpTo) return reached;
@@ -144,9 +172,15 @@ public final class MailStore implements AutoCloseable {
         T run() throws StorageFailure, Malformed;
     }
 
+    @FunctionalInterface
+    private interface ParcelReader {
+        void take(Parcel parcel) throws StorageFailure;
+    }
+
     private final Storage storage;
     private final Scratch scratch = new Scratch(
             KeyIndex.KEYS,
+            KeyIndex.PINS,
             KeyIndex.RECORDS,
             ParcelIndex.PARCELS,
             ParcelIndex.BY_LABEL,
@@ -155,7 +189,10 @@ public final class MailStore implements AutoCloseable {
     private final OwnRecords own;
     private final KeyIndex keys;
     private final ParcelIndex parcels;
+    private final @Nullable LogRecovery recovery;
     private final AtomicLong passes = new AtomicLong();
+    private final AtomicLong looksWanted = new AtomicLong();
+    private final AtomicBoolean hasBegunToClose = new AtomicBoolean();
     private final Object loading = new Object();
     private volatile boolean isLoaded;
     private volatile boolean hasIndexedOthers;
@@ -168,6 +205,7 @@ public final class MailStore implements AutoCloseable {
         own = new OwnRecords(() -> Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
         keys = new KeyIndex(storage, scratch, own);
         parcels = new ParcelIndex(scratch, keys, own);
+        recovery = storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, keys) : null;
     }
 
     public Storage storage() {
@@ -181,6 +219,11 @@ public final class MailStore implements AutoCloseable {
 
     /** Stores a batch, and returns the result for each message, in order. */
     public List<Verdict> store(List<Arrival> arrivals, long networkTime, Consumer<StorageFailure> onTrouble) {
+        return store(arrivals, () -> networkTime, onTrouble);
+    }
+
+    /** The same, with a clock that runs on while the batch waits for its thread, as the deadlines do. */
+    public List<Verdict> store(List<Arrival> arrivals, LongSupplier networkTime, Consumer<StorageFailure> onTrouble) {
         var intake = new Intake(storage, own, keys, networkTime);
         List<Verdict> verdicts = intake.store(arrivals, onTrouble);
         try {
@@ -219,7 +262,7 @@ public final class MailStore implements AutoCloseable {
     public boolean warmUp() throws StorageFailure {
         return checked(() -> {
             if (!isLoaded) load();
-            if (!hasIndexedOthers) searchedUpTo = listOthers(searchedUpTo, 0, new ArrayList<>());
+            if (!hasIndexedOthers) searchedUpTo = listOthers(searchedUpTo, parcel -> parcels.add(parcel, 0));
             return hasIndexedOthers;
         });
     }
@@ -227,6 +270,26 @@ public final class MailStore implements AutoCloseable {
     public Pass newPass() {
         own.keep(true);
         return new Pass();
+    }
+
+    /** Another router has the same keys, and may have stored or acknowledged mail. Any thread may call it. */
+    public void lookAgain() {
+        if (recovery != null) recovery.reopen();
+        listAgain();
+    }
+
+    /** Whether another run's mail may still turn up, so that a reader needs {@link #closeOtherLogs}. It does not wait. */
+    public boolean hasOpenLogs() {
+        return recovery != null && recovery.isOpen();
+    }
+
+    /** A step of the {@link LogRecovery}, after which a pass may have more to read. False if the hosts will take no more. */
+    public boolean closeOtherLogs() throws StorageFailure {
+        return recovery != null
+                && unlessRefused(() -> {
+                    recovery.close(this::listAgain);
+                    return true;
+                });
     }
 
     public void onReaderGone() {
@@ -311,9 +374,15 @@ public final class MailStore implements AutoCloseable {
         scratch.close();
     }
 
+    private void listAgain() {
+        storage.forgetWhatIsKnown();
+        looksWanted.incrementAndGet();
+    }
+
     private void load() throws StorageFailure, Malformed {
         synchronized (loading) {
             loadNotes();
+            if (recovery != null) recovery.onNotesLoaded();
             keys.load();
             isLoaded = true;
         }
@@ -329,12 +398,15 @@ public final class MailStore implements AutoCloseable {
     }
 
     /** Indexes a page of other runs' parcels. Returns where to go on, or the start once there are no more. */
-    private Position listOthers(Position after, long pass, List<Shown> shown) throws StorageFailure, Malformed {
+    private Position listOthers(Position after, ParcelReader reader) throws StorageFailure, Malformed {
         Page page = storage.list(Section.PARCELS, after);
-        for (Item item : page.items()) {
-            if (!own.has(item.name().position())) shown.addAll(parcels.add(Parcel.of(item), pass));
-        }
+        List<Item> others = page.items().stream()
+                .filter(it -> !own.has(it.name().position()))
+                .toList();
+        if (recovery == null) for (Item item : others) reader.take(Parcel.of(item));
+        else for (Parcel parcel : recovery.admit(others)) reader.take(parcel);
         if (!page.more()) {
+            if (recovery != null) recovery.onAllListed();
             hasIndexedOthers = true;
             return Position.START;
         }
@@ -345,6 +417,16 @@ public final class MailStore implements AutoCloseable {
     private static StorageFailure stillSearching() {
         return new StorageFailure(
                 Kind.LATE, "The mailbox has not found that message yet.", "Send the acknowledgement again.");
+    }
+
+    /** Mail must be readable even at hosts that have no room left for anything, or it could never be erased. */
+    private static boolean unlessRefused(Work<Boolean> write) throws StorageFailure {
+        try {
+            return checked(write);
+        } catch (StorageFailure e) {
+            if (e.kind() != Kind.OVER_QUOTA && e.kind() != Kind.DISK_FULL && e.kind() != Kind.REVOKED) throw e;
+            return false;
+        }
     }
 
     private static <T> T checked(Work<T> work) throws StorageFailure {

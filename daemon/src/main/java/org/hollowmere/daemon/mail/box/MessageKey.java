@@ -27,17 +27,24 @@ public record MessageKey(byte[] digest, long storedAt) {
         return key.length == 0 ? key : Arrays.copyOf(Suite.crypto().hash(sender.reveal(), key), DIGEST_BYTES);
     }
 
+    static MessageKey read(WireReader in) throws Malformed {
+        return new MessageKey(in.bytes(DIGEST_BYTES), in.i64());
+    }
+
+    WireWriter write(WireWriter out) {
+        return out.bytes(digest).i64(storedAt);
+    }
+
     /** Lists can be joined as bytes. */
     static byte[] toBytes(List<MessageKey> keys) {
         var out = new WireWriter();
-        for (MessageKey key : keys) out.bytes(key.digest).i64(key.storedAt);
+        for (MessageKey key : keys) key.write(out);
         return out.toBytes();
     }
 
     static List<MessageKey> parse(byte[] bytes) throws Malformed {
         var keys = new ArrayList<MessageKey>();
-        for (var in = new WireReader(bytes); in.remaining() > 0; )
-            keys.add(new MessageKey(in.bytes(DIGEST_BYTES), in.i64()));
+        for (var in = new WireReader(bytes); in.remaining() > 0; ) keys.add(read(in));
         return keys;
     }
 }

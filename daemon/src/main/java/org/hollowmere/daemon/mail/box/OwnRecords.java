@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * are kept for a reader that keeps up, which then need not fetch them.
  */
 final class OwnRecords {
+    static final long EPOCH_SECONDS = 3600;
+
     private static final int MAX_KEPT_BYTES = 2 << 20;
-    private static final long EPOCH_SECONDS = 3600;
 
     private final long writer = new SecureRandom().nextLong();
     private final NavigableSet<Long> unsettled = new TreeSet<>();
@@ -68,6 +69,13 @@ final class OwnRecords {
         return position.writer() == writer;
     }
 
+    /** Every position of its epochs so far. */
+    synchronized PositionRanges all() {
+        var all = new PositionRanges();
+        for (long began : epochs.values()) all.add(new Position(began, writer, 0), Long.MAX_VALUE);
+        return all;
+    }
+
     synchronized void onConfirmed(Parcel parcel) {
         unsettled.remove(parcel.position().count());
         kept.put(parcel.position().count(), parcel);
@@ -92,6 +100,11 @@ final class OwnRecords {
     /** Every parcel up to this count is confirmed, or never will be. */
     synchronized long settledUpTo() {
         return unsettled.isEmpty() ? count : unsettled.first() - 1;
+    }
+
+    /** The same, and what has failed has also been taken back. */
+    synchronized long decidedUpTo() {
+        return retracted.stream().mapToLong(name -> name.position().count() - 1).reduce(settledUpTo(), Math::min);
     }
 
     /** The time at which the first parcel after that count was stored, or an earlier one. With none, it is {@code now}. */

@@ -11,23 +11,55 @@ import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Section;
 import org.hollowmere.store.wire.Encoding;
+import org.jspecify.annotations.Nullable;
 
-/** Some messages of one stream, in order. They are one record, so a host has all of them or none. */
-record Parcel(Position position, Object label, Address from, long storedAt, List<Letter> letters) {
+/**
+ * Some messages of one stream, in order. They are one record, so a host has all of them or none.
+ *
+ * @param attempt null unless it was first written to hosts
+ */
+record Parcel(
+        Position position,
+        Object label,
+        Address from,
+        long storedAt,
+        List<Letter> letters,
+        @Nullable Attempt attempt) {
     /** What a letter adds to a parcel besides its data, at most. */
     static final int LETTER_OVERHEAD = 32;
 
     private static final int VERSION = 1;
+    private static final int VERSION_WITH_ATTEMPT = 2;
     private static final int BYTES_ON_DISK = 8 << 10;
 
     /** @param digest of its key, or empty */
     record Letter(long seq, byte[] digest, byte[] data) {}
 
+    /**
+     * What a {@link LogRecovery} needs to know of the write.
+     *
+     * @param deadline by the network's time. It has had no receipt after that.
+     * @param settledUpTo each of its writer's parcels up to this count is on two hosts, or void, or was never written
+     */
+    record Attempt(long deadline, long settledUpTo) {}
+
+    /** With no letters yet. */
+    Parcel(Position position, Object label, Address from, long storedAt) {
+        this(position, label, from, storedAt, new ArrayList<>(), null);
+    }
+
+    Parcel with(Attempt first) {
+        return new Parcel(position, label, from, storedAt, letters, first);
+    }
+
     /** Its record, after its note if it needs one from the start. */
     List<Item> toItems() {
-        var out = new WireWriter(size()).u8(VERSION).flag(label instanceof Long);
+        var out = new WireWriter(size())
+                .u8(attempt == null ? VERSION : VERSION_WITH_ATTEMPT)
+                .flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
+        if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
         for (Letter letter : letters) {
             out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
             out.u32(letter.data.length).bytes(letter.data);
@@ -48,7 +80,7 @@ record Parcel(Position position, Object label, Address from, long storedAt, List
         List<Letter> left = letters.stream()
                 .map(it -> it.seq < seq ? new Letter(it.seq, it.digest, new byte[0]) : it)
                 .toList();
-        return new Parcel(position, label, from, storedAt, left);
+        return new Parcel(position, label, from, storedAt, left, attempt);
     }
 
     boolean hasReadersLabel() {
@@ -57,7 +89,7 @@ record Parcel(Position position, Object label, Address from, long storedAt, List
 
     /** A little more than its length as bytes. */
     int size() {
-        return 64
+        return (attempt == null ? 64 : 80)
                 + 3 * label.toString().length()
                 + letters.stream()
                         .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
@@ -66,16 +98,18 @@ record Parcel(Position position, Object label, Address from, long storedAt, List
 
     static Parcel of(Item item) throws Malformed {
         var in = new WireReader(item.body());
-        Encoding.version(in, VERSION, VERSION);
+        int version = Encoding.version(in, VERSION, VERSION_WITH_ATTEMPT);
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
         Address from = new Address(in.bytes(Address.SIZE));
         long storedAt = in.i64();
+        Attempt attempt = version == VERSION ? null : new Attempt(in.i64(), in.i64());
+        if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
         var letters = new ArrayList<Letter>();
         do
             letters.add(new Letter(
                     in.i64(), in.bytes(in.u8()), in.bytes((int) Math.min(in.u32(), Message.MAX_DATA + 1))));
         while (in.remaining() > 0);
-        return new Parcel(item.name().position(), label, from, storedAt, letters);
+        return new Parcel(item.name().position(), label, from, storedAt, letters, attempt);
     }
 
     private static Object number(String digits) throws Malformed {

@@ -15,7 +15,7 @@ public final class StorageFailure extends Exception {
         LATE,
         /** Too few hosts answer, or the mailbox is still being loaded. */
         UNAVAILABLE,
-        /** The way to the hosts is too full. Nothing says that they are away. */
+        /** The hosts are slow, and yet have lately been heard. */
         CONGESTED,
         /** Trying again will not help, until somebody has changed the files. */
         DAMAGED
@@ -43,8 +43,15 @@ public final class StorageFailure extends Exception {
     public static StorageFailure congested() {
         return new StorageFailure(
                 Kind.CONGESTED,
-                "The way to the mail hosts is congested.",
+                "The mail hosts are slow to answer, and the way to them may be congested.",
                 "Nothing that was confirmed is lost. Try again later, or send less from this router.");
+    }
+
+    public static StorageFailure unheard() {
+        return new StorageFailure(
+                Kind.UNAVAILABLE,
+                "This router has not heard from two mail hosts. The way to them is congested, so it cannot tell whether they are up.",
+                "Nothing that was confirmed is lost. Send less from this router, and ask their operator to run `hollowmere mail-hosts status`.");
     }
 
     public static StorageFailure unreadable(Malformed cause) {

@@ -2,14 +2,18 @@ package org.hollowmere.daemon.mail.hosts;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Index;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
@@ -35,6 +39,8 @@ final class HostCalls implements AutoCloseable {
 
     /** With the lines that name its records, it is a short response. */
     private static final int SHORT_PAGE_BYTES = RpcTransport.SHORT_BYTES * 3 / 4;
+    /** The names of records of this length together fit a few datagrams. */
+    private static final int INDEXED_BYTES = 24 << 10;
 
     private record LastPage(long endedAt, int nextBytes) {}
 
@@ -58,6 +64,7 @@ final class HostCalls implements AutoCloseable {
     private volatile boolean isClosed;
     private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
     private volatile @Nullable LastPage lastPage;
+    private volatile boolean wasSlow;
     private boolean hasAnswered;
 
     HostCalls(RpcTransport network, Token token, Consumer<Token> onAnswered) {
@@ -81,20 +88,40 @@ final class HostCalls implements AutoCloseable {
     }
 
     long networkTime() throws StorageFailure {
+        return call(_ -> network.now(), patience);
+    }
+
+    long surelyPast() throws StorageFailure {
+        return call(_ -> network.surelyPast(), patience);
+    }
+
+    /**
+     * A write that is on its way shows as much as a greeting behind it would. After a probe that found the hosts slow, the
+     * silence that it has seen counts toward the next one's patience. For one thread at a time.
+     */
+    void probe() throws StorageFailure {
+        CompletableFuture<Void> confirmed = nextConfirmation;
+        Duration limit =
+                wasSlow ? Collections.max(List.of(network.timeouts().retry(), patience.minus(silence()))) : patience;
+        wasSlow = false;
+        Duration listening = shortWrites.isIdle() ? Duration.ZERO : limit.dividedBy(2);
+        if (call(_ -> Futures.completesWithin(confirmed, listening), listening)) return;
+        Quorum greeted = call(shortCalls::greet, limit.minus(listening));
+        if (confirmed.isDone()) return;
         try {
-            return network.now();
-        } catch (IOException _) {
-            throw failure(Refusal.Reason.UNREACHABLE);
+            confirm(greeted);
+        } catch (StorageFailure e) {
+            wasSlow = e.kind() == Kind.CONGESTED;
+            throw e;
         }
     }
 
-    /** A write that is on its way shows as much as a greeting behind it would. */
-    void probe() throws StorageFailure {
-        CompletableFuture<Void> confirmed = nextConfirmation;
-        Duration listening = shortWrites.isIdle() ? Duration.ZERO : patience.dividedBy(2);
-        if (call(_ -> Futures.completesWithin(confirmed, listening), listening)) return;
-        Quorum greeted = call(shortCalls::greet, patience.minus(listening));
-        if (!confirmed.isDone()) confirm(greeted);
+    /** It waits behind long reads, but brings no bodies. */
+    Index index(Tag box, RecordId after) throws StorageFailure {
+        var request = new Request.Scan(NO_CREDENTIAL, box, Optional.of(after), INDEXED_BYTES, false);
+        Index index = call(wait -> longReads.index(request, wait), patience.multipliedBy(4));
+        confirm(index.quorum());
+        return index;
     }
 
     /** A short page, which waits for no long one. */
@@ -146,10 +173,7 @@ final class HostCalls implements AutoCloseable {
     synchronized void confirm(Quorum quorum) throws StorageFailure {
         View view = clients().stream().map(GroupClient::view).reduce(token.view(), View::merge);
         clients().forEach(client -> client.learn(view));
-        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED))
-            throw isCongested(quorum)
-                    ? StorageFailure.congested()
-                    : failure(quorum.whyNot().reason());
+        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED)) throw whyNot(quorum);
         unbrokenSince = quorum.lastBreak().orElse(0);
         Token newer = token.knowing(view);
         if (!hasAnswered || !token.covers(newer)) {
@@ -173,10 +197,34 @@ final class HostCalls implements AutoCloseable {
         return slice;
     }
 
-    /** Whether the hosts that congestion has kept from answering would have been enough. */
-    private boolean isCongested(Quorum quorum) {
+    /** Only being heard shows that a host is up. Congestion just says how long ago that may have been, or that nothing is known. */
+    private StorageFailure whyNot(Quorum quorum) {
+        if (wouldSuffice(quorum, this::isHeard)) return StorageFailure.congested();
+        return wouldSuffice(quorum, host -> isHeard(host) || network.isCongested(host))
+                ? StorageFailure.unheard()
+                : failure(quorum.whyNot().reason());
+    }
+
+    private boolean isHeard(Address host) {
+        Duration lately =
+                network.isCongested(host) ? patience : network.timeouts().straggler();
+        return network.silenceOf(host).filter(it -> it.compareTo(lately) < 0).isPresent();
+    }
+
+    /** For how long it has not heard two hosts. */
+    private Duration silence() {
+        return shortCalls.hosts().stream()
+                .flatMap(host -> network.silenceOf(host).stream())
+                .sorted()
+                .skip(1)
+                .findFirst()
+                .orElse(patience);
+    }
+
+    /** Whether those of the silent hosts would have been enough, had they answered. */
+    private static boolean wouldSuffice(Quorum quorum, Predicate<Address> those) {
         long slow = quorum.failures().entrySet().stream()
-                .filter(it -> it.getValue().reason() == Refusal.Reason.UNREACHABLE && network.isCongested(it.getKey()))
+                .filter(it -> it.getValue().reason() == Refusal.Reason.UNREACHABLE && those.test(it.getKey()))
                 .count();
         long serving = quorum.standings().values().stream()
                 .filter(it -> it.state() == Standing.State.SERVING)

@@ -20,6 +20,7 @@ import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.mail.box.Continuity;
+import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.Move;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Storage;
@@ -28,6 +29,7 @@ import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Index;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.platform.Futures;
@@ -37,9 +39,10 @@ import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
 
 /** A mailbox's records, sealed, on a group of hosts. Nothing counts until two hosts that serve have said so. */
-public final class HostedStorage implements Move.Hosts {
+public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     private static final List<Section> SECTIONS = List.of(Section.NOTES, Section.KEYS, Section.PARCELS);
 
     /** Its version is when a restored file last moved here. It comes with the notes, and no floor reaches it. */
@@ -52,6 +55,8 @@ public final class HostedStorage implements Move.Hosts {
     private final long quotaBytes;
     private final AtomicLong newestEpoch = new AtomicLong();
     private final AtomicLong restoredAt = new AtomicLong();
+    private final AtomicLong beforeListing = new AtomicLong();
+    private volatile @Nullable Item closing;
 
     /**
      * It calls nobody yet.
@@ -108,6 +113,48 @@ public final class HostedStorage implements Move.Hosts {
         long now = hosts.networkTime();
         put(List.of(sealer.seal(new Item(RESTORED, now, new byte[0]))));
         restoredAt.accumulateAndGet(now, Math::max);
+    }
+
+    @Override
+    public long surelyPast() throws StorageFailure {
+        return hosts.surelyPast();
+    }
+
+    @Override
+    public long beforeListing() {
+        return beforeListing.get();
+    }
+
+    @Override
+    public Optional<Item> closing() {
+        return Optional.ofNullable(closing);
+    }
+
+    @Override
+    public void writeClosing(long upTo, byte[] body) throws StorageFailure {
+        put(List.of(sealer.seal(new Item(MailFormat.CLOSING, upTo, body))));
+    }
+
+    @Override
+    public boolean isKept(Item parcel) {
+        return parcel.version() == KEPT;
+    }
+
+    @Override
+    public LogRecovery.Names nameParcels(Position after) throws StorageFailure {
+        Index index = hosts.index(sealer.box(Section.PARCELS), sealer.id(new Name(Section.PARCELS, after)));
+        RecordId end = sealer.id(new Name(Section.PARCELS, RESTORED.position()));
+        return new LogRecovery.Names(
+                index.versions().entrySet().stream()
+                        .filter(it -> it.getValue() != VOID && RecordId.ORDER.compare(it.getKey(), end) < 0)
+                        .map(it -> MailFormat.positionOf(it.getKey()))
+                        .toList(),
+                index.next().filter(id -> RecordId.ORDER.compare(id, end) < 0).map(MailFormat::positionOf));
+    }
+
+    @Override
+    public Page fetchParcels(Position after) throws StorageFailure {
+        return fetch(Section.PARCELS, after);
     }
 
     @Override
@@ -262,6 +309,8 @@ public final class HostedStorage implements Move.Hosts {
     private Page fetch(Section section, Position after) throws StorageFailure {
         Optional<RecordId> from = Optional.of(sealer.id(new Name(section, after)));
         RecordId restored = sealer.id(RESTORED);
+        RecordId closed = sealer.id(MailFormat.CLOSING);
+        if (section == Section.PARCELS && beforeListing.get() == 0) beforeListing.compareAndSet(0, surelyPast());
         var items = new ArrayList<Item>();
         while (items.isEmpty() && from.isPresent()) {
             // A reader's `open` waits for the notes, which are mostly few.
@@ -273,6 +322,7 @@ public final class HostedStorage implements Move.Hosts {
                 boolean isVoid = section == Section.PARCELS && found.entry().version() == VOID;
                 if (found.entry().id().equals(restored))
                     restoredAt.accumulateAndGet(found.entry().version(), Math::max);
+                else if (found.entry().id().equals(closed)) closing = open(section, found.entry());
                 else if (!isVoid && !erased.contains(found.entry().id())) items.add(open(section, found.entry()));
             }
             from = slice.next();

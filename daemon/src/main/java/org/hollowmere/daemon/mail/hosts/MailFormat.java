@@ -11,6 +11,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
@@ -34,6 +35,9 @@ public final class MailFormat implements Format {
     static final long VOID = 1;
 
     static final long KEPT = 2;
+
+    /** The record of a {@link LogRecovery}. Its version is a time. It comes with the notes, and no floor reaches it. */
+    static final Name CLOSING = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 2));
 
     /** The {@link Entry#kind}s. */
     enum RecordType {
@@ -117,9 +121,7 @@ public final class MailFormat implements Format {
 
         /** It has been verified, and is in that section's box. */
         Item open(Section section, Entry entry) throws Malformed {
-            var name = new Name(
-                    section,
-                    Position.read(new WireReader(entry.id().reveal(), RecordId.SIZE - Position.SIZE, Position.SIZE)));
+            var name = new Name(section, positionOf(entry.id()));
             byte[] sealed = Arrays.copyOfRange(entry.bytes(), HEADER_BYTES + Long.BYTES, entry.bytes().length);
             return new Item(
                     name,
@@ -154,6 +156,18 @@ public final class MailFormat implements Format {
     /** Of a record that has been verified. */
     static Grant grantOf(Entry entry) {
         return Grant.of(entry.bytes(), Crypto.SIGNATURE + 1);
+    }
+
+    /** That of the mailbox to which a verified record belongs. */
+    static RecordId closingOf(Entry entry) {
+        int at = Crypto.SIGNATURE + 1;
+        byte[] owner = ownerOf(Arrays.copyOfRange(entry.bytes(), at, at + CHAIN_BYTES));
+        return idOf(boxOf(owner, CLOSING.section(), RecordType.SEALED), CLOSING.position());
+    }
+
+    static Position positionOf(RecordId id) {
+        var bytes = ByteBuffer.wrap(id.reveal(), RecordId.SIZE - Position.SIZE, Position.SIZE);
+        return new Position(Integer.toUnsignedLong(bytes.getInt()), bytes.getLong(), bytes.getLong());
     }
 
     @Override

@@ -38,8 +38,11 @@ public final class MailPolicy implements Policy {
 
     private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
 
-    /** @param deadlines by {@link Platform#nanoTime}, for the low bits of each position's count */
-    private record Write(byte[] credential, Map<Integer, Long> deadlines) {}
+    /** By the network's time, and by {@link Platform#nanoTime}. */
+    private record Due(long time, long nanoTime) {}
+
+    /** @param deadlines for the low bits of each position's count */
+    private record Write(byte[] credential, Map<Integer, Due> deadlines) {}
 
     private final MailFormat format;
     private final long hostQuota;
@@ -70,14 +73,21 @@ public final class MailPolicy implements Policy {
     public Admission admit(Entry entry, byte[] credential, Today today) {
         if (entry.bytes().length == Revocation.SIZE) return Admission.GRANTED;
         Grant grant = MailFormat.grantOf(entry);
-        if (credential.length == 0 || entry.kind() != RecordType.SEALED.ordinal() || entry.version() > 0)
-            return holdings -> forUpkeep(entry, grant, holdings);
+        Admission upkeep = holdings -> forUpkeep(entry, grant, holdings);
+        if (entry.kind() != RecordType.SEALED.ordinal()) return upkeep;
+        RecordId closing = MailFormat.closingOf(entry);
         try {
-            Long endsAt = deadlinesOf(credential)
+            // Whatever a router's clock says, a closing is of the past, and no mail is taken that one would exclude.
+            if (entry.id().equals(closing) && entry.version() > latest()) return Admission.refusing(Reason.WRONG_DATE);
+            if (credential.length == 0 || entry.version() > 0) return upkeep;
+            Due due = deadlinesOf(credential)
                     .get(ByteBuffer.wrap(entry.id().reveal()).getInt(RecordId.SIZE - Integer.BYTES));
-            if (endsAt == null) return holdings -> forUpkeep(entry, grant, holdings);
+            if (due == null) return upkeep;
             return new Timed(
-                    () -> Platform.current().nanoTime() - endsAt > 0, holdings -> forNewMail(entry, grant, holdings));
+                    () -> Platform.current().nanoTime() - due.nanoTime > 0,
+                    holdings -> due.time <= holdings.holding(closing).version()
+                            ? refuse(Reason.WRONG_DATE)
+                            : forNewMail(entry, grant, holdings));
         } catch (IOException _) {
             return Admission.refusing(Reason.CATCHING_UP);
         }
@@ -116,18 +126,25 @@ public final class MailPolicy implements Policy {
     }
 
     @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})
-    private Map<Integer, Long> deadlinesOf(byte[] credential) throws IOException {
+    private Map<Integer, Due> deadlinesOf(byte[] credential) throws IOException {
         Write write = lastWrite;
         if (write != null && write.credential == credential) return write.deadlines;
-        RpcTransport clock = network;
-        if (clock == null) throw new IOException("the host does not know the time");
         long asked = Platform.current().nanoTime();
-        long now = clock.now();
-        var deadlines = new HashMap<Integer, Long>();
-        for (var in = ByteBuffer.wrap(credential); in.remaining() >= DEADLINE_BYTES; )
-            deadlines.put(in.getInt(), asked + Math.clamp(in.getLong() - now, -1L, 60_000L) * 1_000_000);
+        long now = latest();
+        var deadlines = new HashMap<Integer, Due>();
+        for (var in = ByteBuffer.wrap(credential); in.remaining() >= DEADLINE_BYTES; ) {
+            int count = in.getInt();
+            long time = in.getLong();
+            deadlines.put(count, new Due(time, asked + Math.clamp(time - now, -1L, 60_000L) * 1_000_000));
+        }
         lastWrite = new Write(credential, deadlines);
         return deadlines;
+    }
+
+    private long latest() throws IOException {
+        RpcTransport clock = network;
+        if (clock == null) throw new IOException("the host does not know the time");
+        return clock.latest();
     }
 
     private static boolean isRevoked(Grant grant, Holdings holdings) throws IOException {

@@ -1,0 +1,200 @@
+package org.hollowmere.daemon.mail.box;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.box.Storage.Item;
+import org.hollowmere.daemon.mail.box.Storage.Name;
+import org.hollowmere.daemon.mail.box.Storage.Page;
+
+/**
+ * Decides the parcels that other runs have left in doubt, as BookKeeper recovers a ledger. A killed run may leave one on a
+ * single host, and it must not turn up after a reader has found it absent.
+ *
+ * <p>A listing of two hosts has every parcel that had its receipt before the listing began, and none has a receipt after
+ * its deadline. So whatever it lacks, and was due by then, has failed, and a {@link Closing} says so to all later runs.
+ * The argument is {@code verify/models/closing.pml}.
+ */
+public final class LogRecovery {
+    /** Deadlines are 15 s short of promise 1's minute, of which clocks take six. */
+    public static final long EVERY_MILLIS = 5_000;
+
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    /** Positions at which some host says that it has a parcel that is not void. If there may be more, it ends at {@code next}. */
+    public record Names(List<Position> positions, Optional<Position> next) {}
+
+    /** Storage at which a failed write can take effect later. */
+    public interface Hosts extends Storage {
+        /** A time that has passed by every router's clock. */
+        long surelyPast() throws StorageFailure;
+
+        /** Such a time from before any parcel was listed. */
+        long beforeListing();
+
+        /** The latest that has come with the notes. */
+        Optional<Item> closing();
+
+        void writeClosing(long upTo, byte[] body) throws StorageFailure;
+
+        /** Whether a run has had that parcel {@linkplain #keep kept}. */
+        boolean isKept(Item parcel);
+
+        /** It fetches no bodies, and so verifies nothing. */
+        Names nameParcels(Position after) throws StorageFailure;
+
+        /** As {@link #list}, but never from memory. */
+        Page fetchParcels(Position after) throws StorageFailure;
+    }
+
+    private final Hosts hosts;
+    private final OwnRecords own;
+    private final KeyIndex keys;
+    /** Other runs' parcels that are on two hosts, or that a later parcel of their writer calls settled. */
+    private final PositionRanges met = new PositionRanges();
+    /** The last deadline that another run's parcel can have. */
+    private final AtomicLong lastDeadline = new AtomicLong(UNKNOWN);
+
+    private final Object closingNow = new Object();
+    private volatile Closing closing = new Closing(0, 0, new PositionRanges());
+    /** It has met every parcel that had a receipt and was due by then. Zero until all have been listed once. */
+    private volatile long metUpTo;
+
+    private volatile long unbrokenSince;
+    private volatile boolean hasMetLatecomer;
+
+    LogRecovery(Hosts hosts, OwnRecords own, KeyIndex keys) {
+        this.hosts = hosts;
+        this.own = own;
+        this.keys = keys;
+    }
+
+    /** Another router may be writing. Any thread may call it, and it does not wait. */
+    void reopen() {
+        lastDeadline.set(UNKNOWN);
+    }
+
+    /** Whether a parcel of another run may still turn up. */
+    boolean isOpen() {
+        return closing.upTo() < lastDeadline.get();
+    }
+
+    /** Whether a later run might meet, ahead of that parcel, one that this run had not met first. */
+    boolean mayBeOvertaken(Parcel parcel) {
+        return hasMetLatecomer
+                || (isOpen() && closing.upTo() < parcel.storedAt() + Stream.OUTCOME_WITHIN_MILLIS)
+                || !own.retracted().isEmpty();
+    }
+
+    long surelyPast() throws StorageFailure {
+        long now = hosts.surelyPast();
+        lastDeadline.compareAndSet(UNKNOWN, now + Stream.OUTCOME_WITHIN_MILLIS);
+        return now;
+    }
+
+    void onNotesLoaded() throws StorageFailure, Malformed {
+        Optional<Item> stored = hosts.closing();
+        if (stored.isPresent()) adopt(Closing.of(stored.get()));
+        var _ = surelyPast();
+    }
+
+    void onAllListed() {
+        if (metUpTo > 0) return;
+        unbrokenSince = hosts.continuity().since();
+        metUpTo = hosts.beforeListing();
+    }
+
+    /** Of these parcels of other runs, those that exist. The others are made void. */
+    List<Parcel> admit(List<Item> items) throws StorageFailure, Malformed {
+        var admitted = new ArrayList<Parcel>();
+        var failed = new ArrayList<Name>();
+        for (Item item : items) {
+            Parcel parcel = Parcel.of(item);
+            if (admit(parcel, hosts.isKept(item))) admitted.add(parcel);
+            else parcel.toItems().forEach(each -> failed.add(each.name()));
+        }
+        if (!failed.isEmpty()) hosts.retract(failed);
+        return admitted;
+    }
+
+    /** Closes other runs' logs as far as the first listing allows, in one round trip. */
+    void closeAsListed() throws StorageFailure {
+        synchronized (closingNow) {
+            long upTo = metUpTo;
+            if (upTo <= closing.upTo()) return;
+            PositionRanges parcels = known();
+            if (parcels.hasOverflowed()) return;
+            var next = new Closing(unbrokenSince, upTo, parcels);
+            hosts.writeClosing(upTo, next.body());
+            adopt(next);
+        }
+    }
+
+    /** Looks for parcels that have turned up since it last looked, and then closes the logs up to the present. */
+    void close(Runnable onLatecomer) throws StorageFailure, Malformed {
+        synchronized (closingNow) {
+            if (metUpTo == 0) return;
+            long now = surelyPast();
+            if (now - metUpTo >= EVERY_MILLIS / 2) {
+                findLatecomers(onLatecomer);
+                metUpTo = now;
+            }
+            closeAsListed();
+        }
+    }
+
+    /** It asks only for names, only of the epochs that can have a parcel which was not yet due, and skips known ranges. */
+    private void findLatecomers(Runnable onLatecomer) throws StorageFailure, Malformed {
+        long began = (metUpTo - Stream.OUTCOME_WITHIN_MILLIS) / 1000 - OwnRecords.EPOCH_SECONDS - 1;
+        for (var after = new Position(Math.max(0, began), 0, 0); ; ) {
+            Names names = hosts.nameParcels(after);
+            PositionRanges known = known();
+            boolean isAllKnown = true;
+            for (Position position : names.positions()) {
+                isAllKnown = isAllKnown && known.contains(position);
+                if (isAllKnown) after = position;
+            }
+            if (isAllKnown && names.next().isEmpty()) return;
+            if (isAllKnown && known.contains(names.next().orElseThrow())) {
+                after = known.endOf(names.next().orElseThrow());
+                continue;
+            }
+            // Only verified records move it on from here, so a host cannot keep it going with invented names.
+            Page page = hosts.fetchParcels(after);
+            List<Item> unknown = page.items().stream()
+                    .filter(it -> !own.has(it.name().position())
+                            && !known.contains(it.name().position()))
+                    .toList();
+            if (!unknown.isEmpty()) onLatecomer.run();
+            var _ = admit(unknown);
+            if (!page.more()) return;
+            after = page.items().getLast().name().position();
+        }
+    }
+
+    private synchronized PositionRanges known() {
+        PositionRanges known = own.all();
+        known.addAll(met);
+        return known;
+    }
+
+    /** A run may have relied on a parcel while the closing that excludes it was on one host only. */
+    private synchronized boolean admit(Parcel parcel, boolean isKept) throws StorageFailure {
+        Position position = parcel.position();
+        if (!met.contains(position)) {
+            if (!isKept && closing.excludes(parcel) && !keys.isPinned(position)) return false;
+            if (metUpTo > 0) hasMetLatecomer = true;
+            met.add(position, position.count());
+        }
+        Parcel.Attempt attempt = parcel.attempt();
+        if (attempt != null) met.add(position.withCount(0), attempt.settledUpTo());
+        return true;
+    }
+
+    private synchronized void adopt(Closing other) {
+        if (other.upTo() > closing.upTo()) closing = other;
+    }
+}
