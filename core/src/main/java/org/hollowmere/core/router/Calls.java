@@ -109,6 +109,12 @@ final class Calls implements Sleep {
     }
 
     @Override
+    public void backdate(long millis) {
+        dueAt = timers.now() - millis;
+        drawNext();
+    }
+
+    @Override
     public Runnable hold() {
         var hold = new Object();
         holds.add(hold);

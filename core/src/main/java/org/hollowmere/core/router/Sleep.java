@@ -33,6 +33,9 @@ public interface Sleep {
     /** Starts a call at once, or prolongs the one that is under way. The times of later calls stay as they were drawn. */
     default void wake() {}
 
+    /** Draws the times of calls again, as if the router had started so long ago. For the lab, whose devices start together. */
+    default void backdate(long millis) {}
+
     /** Keeps calls going, up to their limit, until the result is run. It never starts one. */
     default Runnable hold() {
         return () -> {};

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.hollowmere.lab.history.Pack;
 import org.hollowmere.lab.scenario.BadScenario;
+import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.ScenarioOptions;
 import org.hollowmere.node.problem.Problem;
@@ -98,6 +99,8 @@ public final class BenchCommand implements Callable<Integer> {
         var plan = new Plan(options.read(file));
         if (plan.scenario().traffic().sam())
             throw usage("Only sim takes traffic.sam; bench uses the application socket");
+        if (plan.scenario().network().lines().stream().anyMatch(Line::sleeps))
+            throw usage("Only sim takes the role sleeper, since bench runs no mail hosts");
         Files.createDirectories(out);
         return many == null ? runAlone(plan) : runShare(plan, many);
     }

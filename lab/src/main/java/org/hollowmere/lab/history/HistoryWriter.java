@@ -75,6 +75,15 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.READY, destination, t);
     }
 
+    /** The destination's device has started, or woken. */
+    public void callBegan(long t, int destination, boolean first) {
+        add(Kind.CALL_BEGAN, destination, t, bit(first));
+    }
+
+    public void mailFetched(long t, int destination) {
+        add(Kind.MAIL_FETCHED, destination, t);
+    }
+
     public void published(long t, int destination, long version) {
         add(Kind.PUBLISHED, destination, t, version);
     }

@@ -94,7 +94,10 @@ public enum Kind {
     DELIVERED(Subject.CONVERSATION, number("message")),
     FAILED(Subject.CONVERSATION, number("message"), word("outcome", Outcome.class), word("reason", Reason.class)),
 
-    LATENESS(Subject.HOST, number("sends"), number("total_ms"), number("worst_ms"), number("busy_percent"));
+    LATENESS(Subject.HOST, number("sends"), number("total_ms"), number("worst_ms"), number("busy_percent")),
+
+    CALL_BEGAN(Subject.DESTINATION, flag("first")),
+    MAIL_FETCHED(Subject.DESTINATION);
 
     /** The columns that every row starts with. */
     public static final int WHO = 0;

@@ -55,6 +55,7 @@ public final class Reports {
         new TunnelFigures(checker, scenario).write(report);
         new LookupFigures(checker, scenario.durationMillis()).write(report);
         writeStarts(report, checker, verdict);
+        CallFigures.write(report, checker, scenario.durationMillis());
         new CostFigures(checker, scenario.durationMillis())
                 .write(report, waits.confirmedBytes(), history.run().notes());
         new LineFigures(checker, scenario).write(report.withObject("/cost/by_line"));

@@ -54,6 +54,8 @@ final class Summary {
             times("forming, s", "start_to_ready_s.forming"),
             times("joining, s", "start_to_ready_s.joining"),
             times("restart, s", "restart_s"),
+            times("wake to mail", "calls.wake_to_mail_s"),
+            times("start to mail", "calls.start_to_mail_s"),
             new Template(
                     "cost",
                     "routers",

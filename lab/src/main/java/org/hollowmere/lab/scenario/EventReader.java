@@ -86,11 +86,14 @@ final class EventReader {
             case "floodfills" -> Who.FLOODFILLS;
             case "hot_hosts" -> Who.HOT_HOSTS;
             case "hot_floodfills" -> Who.HOT_FLOODFILLS;
+            case "sleepers" -> Who.SLEEPERS;
             default -> Who.REGION;
         };
         if (who == Who.REGION && !regions.contains(name)) {
             throw in.error(
-                    "who", "must be one of any, floodfills, hot_hosts, hot_floodfills, " + String.join(", ", regions));
+                    "who",
+                    "must be one of any, floodfills, hot_hosts, hot_floodfills, sleepers, "
+                            + String.join(", ", regions));
         }
         double amount = isCount ? in.whole("count", 0, Integer.MAX_VALUE) : in.share("share");
         return new Pick(who, regions.indexOf(name), amount, isCount, in.has("over_s") ? in.duration("over_s") : 0);

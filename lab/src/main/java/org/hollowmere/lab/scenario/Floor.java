@@ -23,7 +23,16 @@ public record Floor(Percentiles all, Percentiles firstContact, Percentiles follo
         return new FloorSampler(scenario, true).percentiles(firstContactShare(scenario));
     }
 
+    /** All that a device has saved up for a call waits for a lookup. */
     private static double firstContactShare(Scenario scenario) {
-        return 1 / scenario.traffic().messagesPerConversation();
+        double all = 0;
+        double ofSleepers = 0;
+        for (Line line : scenario.network().lines()) {
+            double weight = line.share() * line.sends() * line.destinations().orElse(scenario.destinationsPerRouter());
+            all += weight;
+            if (line.sleeps()) ofSleepers += weight;
+        }
+        double saved = ofSleepers == 0 ? 0 : ofSleepers / all;
+        return saved + (1 - saved) / scenario.traffic().messagesPerConversation();
     }
 }

@@ -1,6 +1,7 @@
 package org.hollowmere.lab.scenario;
 
 import java.util.OptionalDouble;
+import org.hollowmere.core.router.RouterConfig;
 
 /**
  * A kind of access link, and of the machine on it. {@code scenarios/FORMAT.md} gives the meaning.
@@ -10,6 +11,8 @@ import java.util.OptionalDouble;
  * @param churn the weight when churn picks a router, if the file gives one
  * @param published whether its routers' destinations can be looked up, and so be the targets of conversations
  * @param destinations how many each of its routers hosts, if that is not the scenario's figure
+ * @param sends the weight of each of its destinations when a conversation picks its sender
+ * @param sleepMillis as in {@link RouterConfig}
  */
 public record Line(
         String name,
@@ -26,7 +29,9 @@ public record Line(
         double perSubnet,
         Role role,
         boolean published,
-        OptionalDouble destinations)
+        OptionalDouble destinations,
+        double sends,
+        long sleepMillis)
         implements Scenario.Shared {
     /** A NAT forgets a mapping this long after the last packet that it sent out through it. */
     public static final long NAT_MAPPING_MILLIS = 30_000;
@@ -43,7 +48,9 @@ public record Line(
         /** {@code router --client}. */
         CLIENT,
         /** The router of a source's program or a desk. */
-        SOURCE
+        SOURCE,
+        /** {@code router --sleep}. */
+        SLEEPER
     }
 
     public enum Nat {
@@ -64,6 +71,10 @@ public record Line(
             double stallEveryMillis,
             int mtu) {
         static final Quality DEFAULT = new Quality(200, 0, 0, 0, 1, 0, Double.POSITIVE_INFINITY, 1500);
+    }
+
+    public boolean sleeps() {
+        return role == Role.SLEEPER;
     }
 
     public boolean hasNat() {

@@ -6,6 +6,7 @@ import static org.hollowmere.lab.scenario.ScenarioReader.MAX_KBIT;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.OptionalDouble;
 import java.util.Set;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.lab.scenario.Line.Nat;
 import org.hollowmere.lab.scenario.Line.Quality;
 import org.hollowmere.lab.scenario.Line.Role;
@@ -16,7 +17,7 @@ final class LineReader {
     private static final int MIN_MTU = 576;
 
     private static final Set<String> BASIC_KEYS =
-            Set.of("name", "share", "up_kbit", "nat", "role", "published", "destinations");
+            Set.of("name", "share", "up_kbit", "nat", "role", "published", "destinations", "sends", "sleep_s");
 
     private LineReader() {}
 
@@ -24,8 +25,12 @@ final class LineReader {
         Nat nat = nat(in);
         if (in.has("roam_every_s") && nat == Nat.NONE) throw in.error("roam_every_s", "goes only with nat");
         Role role = in.has("role") ? in.choice("role", Role.values()) : Role.RELAY;
-        boolean published = in.has("published") ? in.flag("published") : role != Role.SOURCE;
+        boolean sleeps = role == Role.SLEEPER;
+        boolean published = in.has("published") ? in.flag("published") : role != Role.SOURCE && !sleeps;
         if (published && role == Role.SOURCE) throw in.error("published", "must be false: a source publishes nothing");
+        if (published && sleeps) throw in.error("published", "must be false: a sleeper publishes nothing");
+        if (in.has("sleep_s") && !sleeps) throw in.error("sleep_s", "goes only with the role sleeper");
+        double sleepSeconds = in.number("sleep_s", 1, 86_400, RouterConfig.DEFAULT_SLEEP_MILLIS / 1000.0);
         return new Line(
                 in.text("name"),
                 in.share("share"),
@@ -41,9 +46,11 @@ final class LineReader {
                 in.number("per_subnet", 1, 10_000, 1),
                 role,
                 published,
-                in.has("destinations")
-                        ? OptionalDouble.of(in.number("destinations", 0, 1000))
-                        : OptionalDouble.empty());
+                in.has("destinations") || sleeps
+                        ? OptionalDouble.of(in.number("destinations", 0, 1000, 1))
+                        : OptionalDouble.empty(),
+                in.number("sends", 0, 1000, 1),
+                sleeps ? Math.round(1000 * sleepSeconds) : RouterConfig.NO_SLEEP);
     }
 
     static boolean hasFurtherKeys(JsonNode line) {

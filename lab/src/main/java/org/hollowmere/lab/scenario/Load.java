@@ -38,7 +38,7 @@ final class Load {
         this.routerCount = routers.size();
         this.presence = presence;
         this.popularity = popularity;
-        Map<Long, Integer> changes = changesInDestinationsUp(scenario, routers, faults);
+        Map<Long, Double> changes = changesInDestinationsUp(scenario, routers, faults);
         this.corners = changes.keySet().stream().mapToLong(Long::longValue).toArray();
         this.expected = new double[corners.length];
         double perMilli = scenario.routers()
@@ -46,9 +46,9 @@ final class Load {
                 / 60_000
                 / traffic.messagesPerConversation()
                 * (1 + traffic.deadShare());
-        int up = 0;
+        double up = 0;
         for (int i = 1; i < corners.length; i++) {
-            up += changes.getOrDefault(corners[i - 1], 0);
+            up += changes.getOrDefault(corners[i - 1], 0.0);
             double rate = perMilli / Math.max(1, up);
             for (Surge surge : scenario.surges()) {
                 if (surge.covers(corners[i - 1] - scenario.warmupMillis())) rate *= surge.factor();
@@ -57,21 +57,21 @@ final class Load {
         }
     }
 
-    private static Map<Long, Integer> changesInDestinationsUp(
+    private static Map<Long, Double> changesInDestinationsUp(
             Scenario scenario, List<PlannedRouter> routers, List<Fault> faults) {
         long start = scenario.warmupMillis();
         long end = start + scenario.durationMillis();
-        Map<Long, Integer> changes = new TreeMap<>();
-        changes.put(start, 0);
-        changes.put(end, 0);
+        Map<Long, Double> changes = new TreeMap<>();
+        changes.put(start, 0.0);
+        changes.put(end, 0.0);
         for (Surge surge : scenario.surges()) {
-            changes.put(Math.min(end, start + surge.at()), 0);
-            changes.put(Math.min(end, start + surge.at() + surge.lasts()), 0);
+            changes.put(Math.min(end, start + surge.at()), 0.0);
+            changes.put(Math.min(end, start + surge.at() + surge.lasts()), 0.0);
         }
         for (Fault fault : faults) {
-            int change =
-                    Presence.step(fault.change()) * routers.get(fault.router()).destinations();
-            changes.merge(Math.clamp(fault.at(), start, end), change, Integer::sum);
+            double change =
+                    Presence.step(fault.change()) * routers.get(fault.router()).sends();
+            changes.merge(Math.clamp(fault.at(), start, end), change, Double::sum);
         }
         return changes;
     }
@@ -80,11 +80,10 @@ final class Load {
         record Arrival(long number, double progress) {}
         var random = seededRandom.stream("arrivals", sender.index());
         return Stream.iterate(
-                        new Arrival(0, SeededRandom.exponential(random) / sender.destinations()),
+                        new Arrival(0, SeededRandom.exponential(random) / sender.sends()),
                         arrival -> arrival.progress() < expected[expected.length - 1],
                         last -> new Arrival(
-                                last.number() + 1,
-                                last.progress() + SeededRandom.exponential(random) / sender.destinations()))
+                                last.number() + 1, last.progress() + SeededRandom.exponential(random) / sender.sends()))
                 .map(arrival ->
                         begin(sender, arrival.number() * routerCount + sender.index(), timeOf(arrival.progress())))
                 .filter(Objects::nonNull)

@@ -25,6 +25,7 @@ public final class Plan {
     private final Presence presence;
     private final Load load;
     private final Probes probes;
+    private final MailHosts mailHosts;
 
     public Plan(Scenario scenario) {
         this.scenario = scenario;
@@ -37,6 +38,7 @@ public final class Plan {
                 .toArray();
         this.presence = new Presence(routers.size(), faults);
         this.load = new Load(scenario, routers, faults, presence, new Popularity(scenario, routers, hosts, presence));
+        this.mailHosts = new MailHosts(routers.subList(0, scenario.routers()));
         this.probes = new Probes(
                 scenario, routers, hosts, presence, faults, end(), !lateEvents().isEmpty());
     }
@@ -73,6 +75,11 @@ public final class Plan {
 
     public int hostOf(int destination) {
         return hosts[destination];
+    }
+
+    /** The destinations that a sleeper's destination asks for its mail. */
+    public int[] mailHostsOf(int destination) {
+        return mailHosts.of(destination);
     }
 
     public Seed destinationKeys(int destination) {

@@ -22,6 +22,11 @@ public record PlannedRouter(
         int destinations,
         List<Introduction> bootstrap) {
 
+    /** Its weight when a conversation picks its sender. */
+    double sends() {
+        return destinations * line.sends();
+    }
+
     /** The operator of a hot destination knows that it is popular. */
     public int maxGuards() {
         return hot ? RouterConfig.MOST_GUARDS : RouterConfig.DEFAULT_MAX_GUARDS;

@@ -108,7 +108,8 @@ final class Planner {
     }
 
     /** Unless {@code inherited} names the line, it is drawn. */
-    private void add(boolean introducer, boolean hot, long at, List<Integer> introducersUp, @Nullable Line inherited) {
+    private void add(
+            boolean introducer, boolean hot, long earliest, List<Integer> introducersUp, @Nullable Line inherited) {
         int index = routers.size();
         var random = seededRandom.stream("router", index);
         var network = scenario.network();
@@ -116,6 +117,7 @@ final class Planner {
         Line line = inherited != null
                 ? inherited
                 : network.lines().get(introducer || hot ? 0 : SeededRandom.byShare(network.lines(), random));
+        long at = line.sleeps() ? earliest + sleepersDelay(index) : earliest;
         double density = line.destinations().orElse(scenario.destinationsPerRouter());
         int hosted = Math.max(hot ? 1 : 0, (int) ((index + 1) * density) - (int) (index * density));
         routers.add(new PlannedRouter(
@@ -131,6 +133,12 @@ final class Planner {
                 bootstrap(index, introducersUp, random)));
         destinations += hosted;
         schedule(at, () -> apply(new Fault(at, index, Fault.NO_EVENT, new Change.Join())));
+    }
+
+    /** Devices that sleep far outnumber the others, so the first ones start across the middle half of the warm-up. */
+    private long sleepersDelay(int index) {
+        long quarter = index < scenario.routers() ? scenario.warmupMillis() / 4 : 0;
+        return quarter + seededRandom.stream("sleeper", index).nextLong(2 * quarter + 1);
     }
 
     private List<Introduction> bootstrap(int self, List<Integer> introducersUp, RandomGenerator random) {
@@ -176,7 +184,7 @@ final class Planner {
         if (introducer) introducers.add(joiner);
     }
 
-    private static double churnWeight(PlannedRouter router) {
+    static double churnWeight(PlannedRouter router) {
         return router.hot() ? 0 : router.line().churn().orElse(1);
     }
 
@@ -210,6 +218,7 @@ final class Planner {
             case FLOODFILLS -> router.floodfill();
             case HOT_HOSTS -> router.hot();
             case HOT_FLOODFILLS -> false;
+            case SLEEPERS -> router.line().sleeps();
             case REGION -> router.region() == pick.region();
         };
     }

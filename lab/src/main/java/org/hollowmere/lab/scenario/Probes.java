@@ -109,7 +109,8 @@ final class Probes {
         for (int draws = 0; draws < DRAWS; draws++) {
             int destination = random.nextInt(hosts.length);
             int host = hosts[destination];
-            if (host == restart.router() || !presence.isUp(host, restart.at())) continue;
+            if (host == restart.router() || routers.get(host).line().sleeps() || !presence.isUp(host, restart.at()))
+                continue;
             long from = connectivity == null
                     ? restart.at()
                     : connectivity.connectedFor(PROMISED_MILLIS, host, restart.router(), restart.at());

@@ -52,7 +52,8 @@ public record Scenario(
             int hotDestinations,
             double hotShare,
             double deadShare,
-            boolean sam) {
+            boolean sam,
+            double lettersPerCall) {
 
         int drawSize(RandomGenerator random) {
             Size size = sizes.get(SeededRandom.byShare(sizes, random));
@@ -90,6 +91,7 @@ public record Scenario(
         FLOODFILLS,
         HOT_HOSTS,
         HOT_FLOODFILLS,
+        SLEEPERS,
         REGION
     }
 }

@@ -73,7 +73,7 @@ public final class ScenarioReader {
     }
 
     private static Scenario scenario(Fields in, String json) throws BadScenario {
-        int routers = in.whole("routers", Plan.MIN_FLOODFILLS, 1_000_000);
+        int routers = in.whole("routers", Plan.MIN_FLOODFILLS, 2_000_000);
         Network network = in.object("network", ScenarioReader::network);
         var events = new EventReader(network.regions());
         if (in.has("events")) in.list("events", events::read);
@@ -139,7 +139,8 @@ public final class ScenarioReader {
                 in.whole("hot_destinations", 0, routers),
                 in.share("hot_share"),
                 in.number("dead_share", 0, 1000, 0),
-                in.has("sam") && in.flag("sam"));
+                in.has("sam") && in.flag("sam"),
+                in.number("letters_per_call", 0, 100, 0));
     }
 
     private static Size size(Fields in) throws BadScenario {

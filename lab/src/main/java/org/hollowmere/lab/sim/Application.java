@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Router;
+import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -31,6 +32,9 @@ final class Application {
 
     /** As the daemon's byte streams do. */
     private static final long ANSWER_ACKED_AFTER_MILLIS = 10;
+
+    /** After so many, the times of calls show nothing of when the devices started. */
+    private static final int SLEEPS_TO_MIX = 20;
 
     private final World world;
     private final ShardContext shardContext;
@@ -66,6 +70,11 @@ final class Application {
             hosted.add(new Hosted(planned.firstDestination() + i));
             hosted.getLast().open();
         }
+        if (planned.line().sleeps()) followCalls();
+    }
+
+    void onCallBegan(boolean first) {
+        for (Hosted mailbox : hosted) shardContext.history.callBegan(clock.forHistory(), mailbox.number, first);
     }
 
     Stream connect(int from, Address to) throws Refused {
@@ -83,6 +92,23 @@ final class Application {
         sender.loseRouter();
     }
 
+    private void followCalls() {
+        if (clock.forHistory() < 0)
+            router.sleep().backdate(SLEEPS_TO_MIX * planned.line().sleepMillis());
+        onCallBegan(true);
+        router.sleep().listen(new Sleep.Listener() {
+            @Override
+            public void onOnline() {
+                hosted.forEach(Hosted::poll);
+            }
+
+            @Override
+            public void onOffline() {
+                sender.saveUp();
+            }
+        });
+    }
+
     private boolean usesSam() {
         return world.plan().scenario().traffic().sam();
     }
@@ -91,6 +117,9 @@ final class Application {
     private static final class Incoming {
         final int from;
         long received;
+
+        /** The answer to a poll, while it waits for room. */
+        int owedBytes;
 
         Incoming(int from) {
             this.from = from;
@@ -102,6 +131,7 @@ final class Application {
         private final AppBehaviour behaviour;
         private final IdentityHashMap<Stream, Incoming> incoming = new IdentityHashMap<>(4);
         private @Nullable Destination destination;
+        private final @Nullable Polls polls;
         private boolean ready;
 
         Hosted(int number) {
@@ -109,13 +139,28 @@ final class Application {
             this.behaviour = world.settings().unruly()
                     ? AppBehaviour.draw(world.seededRandom().stream("manner", number))
                     : AppBehaviour.PROMPT;
+            Runnable onMail = () -> shardContext.history.mailFetched(clock.forHistory(), number);
+            polls = planned.line().sleeps() ? new Polls(world, number, random, this::onTunnels, onMail) : null;
+        }
+
+        void poll() {
+            if (polls != null && destination != null) polls.begin(destination);
+        }
+
+        private @Nullable Polls pollsOn(Stream stream) {
+            return polls != null && polls.owns(stream) ? polls : null;
+        }
+
+        private boolean isSenders(Stream stream) {
+            return !incoming.containsKey(stream) && pollsOn(stream) == null;
         }
 
         void open() {
             try {
                 destination = router.open(
                         world.plan().destinationKeys(number), planned.line().published(), this);
-                if (usesSam()) destination.aliases().publish(I2pKeys.aliasOf(destination.address()), () -> {});
+                if (usesSam() && polls == null)
+                    destination.aliases().publish(I2pKeys.aliasOf(destination.address()), () -> {});
             } catch (Refused e) {
                 throw new IllegalStateException("a destination within the tunnel limit was refused", e);
             }
@@ -129,6 +174,12 @@ final class Application {
 
         @Override
         public void onReady() {
+            if (polls == null) onTunnels();
+        }
+
+        private void onTunnels() {
+            if (polls != null) tasks.after(0, () -> sender.sendSaved(Application.this));
+            if (ready) return;
             ready = true;
             shardContext.tally.readyDestinations++;
             shardContext.history.ready(clock.forHistory(), number);
@@ -145,6 +196,11 @@ final class Application {
                 stream.abort(Reason.TIMEOUT);
                 return;
             }
+            Polls asking = pollsOn(stream);
+            if (asking != null) {
+                asking.onAnswer(stream, seq);
+                return;
+            }
             if (message.data().length == ANSWER_BYTES && usesSam()) {
                 tasks.after(ANSWER_ACKED_AFTER_MILLIS, () -> stream.ack(seq));
                 return;
@@ -153,7 +209,11 @@ final class Application {
                     stream, _ -> new Incoming(world.addressIndex().destination(stream.peer())));
             long position = state.received++;
             byte[] bytes = message.data();
-            if (!world.plan().payloads().isIntact(bytes, state.from, number)) {
+            if (Polls.isRequest(bytes)) {
+                stream.ack(seq);
+                state.owedBytes = Polls.answerBytes(bytes);
+                onRoom(stream);
+            } else if (!world.plan().payloads().isIntact(bytes, state.from, number)) {
                 shardContext.history.garbled(clock.forHistory(), number);
             } else if (Conversation.isProbe(Payloads.conversationOf(bytes))) {
                 stream.ack(seq);
@@ -173,8 +233,14 @@ final class Application {
         /** A byte stream shows its application no receipts, so the receiver has to write back. */
         private void answer(Stream stream) {
             stream.setAwaitingReceipts(false);
+            sendIfRoom(stream, ANSWER_BYTES);
+        }
+
+        private static boolean sendIfRoom(Stream stream, int bytes) {
+            if (!stream.hasRoomFor(bytes)) return false;
             try {
-                if (stream.hasRoomFor(ANSWER_BYTES)) stream.send(new Message(new byte[ANSWER_BYTES]));
+                stream.send(new Message(new byte[bytes]));
+                return true;
             } catch (Refused e) {
                 throw new IllegalStateException("a stream with room refused a message", e);
             }
@@ -204,16 +270,19 @@ final class Application {
 
         @Override
         public void onDelivered(Stream stream, long seq) {
-            if (!incoming.containsKey(stream)) sender.onDelivered(stream, seq);
+            if (isSenders(stream)) sender.onDelivered(stream, seq);
         }
 
         @Override
         public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
-            if (!incoming.containsKey(stream)) sender.onFailed(stream, seq, outcome, reason);
+            if (isSenders(stream)) sender.onFailed(stream, seq, outcome, reason);
         }
 
         @Override
         public void onRoom(Stream stream) {
+            Incoming state = incoming.get(stream);
+            if (state != null && state.owedBytes > 0 && sendIfRoom(stream, state.owedBytes)) state.owedBytes = 0;
+            if (polls != null) polls.onRoom(stream);
             sender.onRoom(stream);
         }
 

@@ -64,7 +64,7 @@ final class Machine {
                 random.split());
         this.processor = new Processor(world.plan().scenario().network(), planned.line());
         this.disk = new Disk(world.plan(), planned);
-        this.sender = new Sender(world, shardContext, clock, world.plan().sendSchedule(planned.index()));
+        this.sender = new Sender(world, shardContext, clock, planned);
         this.sendAt = sender.nextAt();
     }
 

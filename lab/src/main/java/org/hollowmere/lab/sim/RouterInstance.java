@@ -84,7 +84,9 @@ final class RouterInstance {
         if (world.settings().traced()) recorder.trace();
         PacketSink network = network(socket);
         processor.beginTurn(clock.now());
-        boolean unlisted = world.settings().unlisted() && planned.line().hasNat();
+        boolean unlisted = world.settings().unlisted()
+                && planned.line().hasNat()
+                && !planned.line().sleeps();
         var setup = new RouterSetup(
                 config(planned, unlisted ? Line.Role.UNLISTED : planned.line().role(), world.addresses()),
                 disk.identity(),
@@ -113,7 +115,7 @@ final class RouterInstance {
         RouterProfile profile = switch (role) {
             case RELAY -> new RouterProfile.Listed(FloodfillPolicy.of(planned.floodfill()));
             case UNLISTED -> RouterProfile.Unlisted.SERVER;
-            case CLIENT -> RouterProfile.Unlisted.PERSONAL;
+            case CLIENT, SLEEPER -> RouterProfile.Unlisted.PERSONAL;
             case SOURCE -> RouterProfile.Unlisted.ERRAND;
         };
         return new RouterConfig(
@@ -122,7 +124,8 @@ final class RouterInstance {
                         profile,
                         planned.line().told() ? planned.line().upKbit() : RouterConfig.NO_LIMIT,
                         Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()))
-                .withMaxGuards(planned.maxGuards());
+                .withMaxGuards(planned.maxGuards())
+                .withSleep(planned.line().sleepMillis());
     }
 
     private PacketSink network(Socket socket) {
@@ -189,7 +192,9 @@ final class RouterInstance {
         if (byzantine != null && byzantineDueAt <= clock.now()) {
             byzantineDueAt = clock.fromMonotonic(byzantine.act(router, clock.monotonic()));
         }
+        boolean wasAsleep = router.sleep().isAsleep();
         routerAt = Math.max(clock.now() + 1, clock.fromMonotonic(router.finishTurn()));
+        if (wasAsleep && !router.sleep().isAsleep()) application.onCallBegan(false);
         double work = processor.takeWorkMicros() + workers.takeWorkMicros();
         if (clock.now() >= world.plan().trafficStart()
                 && clock.now() < world.plan().trafficEnd()) {

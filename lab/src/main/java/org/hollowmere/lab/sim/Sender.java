@@ -14,6 +14,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.lab.scenario.Conversation;
 import org.hollowmere.lab.scenario.Conversation.Kind;
+import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.SendSchedule;
 import org.hollowmere.lab.scenario.SendSchedule.Entry;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,14 @@ final class Sender {
     private final ShardContext shardContext;
     private final Clock clock;
     private final SendSchedule sendSchedule;
+    private final boolean sleeps;
     private final Map<Long, Talk> talks = new HashMap<>();
     private final IdentityHashMap<Stream, Outgoing> streams = new IdentityHashMap<>(8);
+
+    /** What a sleeper's user has written between calls. Its wait begins when the next call has tunnels. */
+    private final ArrayDeque<Entry> saved = new ArrayDeque<>(0);
+
+    private boolean savesUp;
 
     /** A conversation that has begun and has messages still to come. */
     private static final class Talk {
@@ -68,11 +75,13 @@ final class Sender {
         }
     }
 
-    Sender(World world, ShardContext shardContext, Clock clock, SendSchedule sendSchedule) {
+    Sender(World world, ShardContext shardContext, Clock clock, PlannedRouter planned) {
         this.world = world;
         this.shardContext = shardContext;
         this.clock = clock;
-        this.sendSchedule = sendSchedule;
+        this.sendSchedule = world.plan().sendSchedule(planned.index());
+        this.sleeps = planned.line().sleeps();
+        saveUp();
     }
 
     long nextAt() {
@@ -85,23 +94,39 @@ final class Sender {
 
     /** Records the messages that are due while there is no router to give them to. */
     void skipDue() {
-        while (sendSchedule.nextAt() <= clock.now()) begin(sendSchedule.next());
+        while (sendSchedule.nextAt() <= clock.now()) {
+            if (savesUp) saved.add(sendSchedule.next());
+            else begin(sendSchedule.next());
+        }
     }
 
     void sendDue(Application application) {
         while (sendSchedule.nextAt() <= clock.now()) {
-            Entry entry = sendSchedule.next();
-            Talk talk = begin(entry);
-            if (talk.reached) continue;
-            try {
-                Outgoing out = streamFor(talk, application);
-                out.waiting.add(entry);
-                out.complete = entry.isLast() || talk.isProbe();
-                offer(out);
-                if (!out.waiting.isEmpty()) application.after(Stream.OUTCOME_WITHIN_MILLIS, () -> giveUp(out, entry));
-            } catch (Refused refused) {
-                reject(talk, entry, refused.reason());
-            }
+            if (savesUp) saved.add(sendSchedule.next());
+            else send(sendSchedule.next(), application);
+        }
+    }
+
+    void saveUp() {
+        savesUp = sleeps;
+    }
+
+    void sendSaved(Application application) {
+        savesUp = false;
+        while (!saved.isEmpty()) send(saved.remove(), application);
+    }
+
+    private void send(Entry entry, Application application) {
+        Talk talk = begin(entry);
+        if (talk.reached) return;
+        try {
+            Outgoing out = streamFor(talk, application);
+            out.waiting.add(entry);
+            out.complete = entry.isLast() || talk.isProbe();
+            offer(out);
+            if (!out.waiting.isEmpty()) application.after(Stream.OUTCOME_WITHIN_MILLIS, () -> giveUp(out, entry));
+        } catch (Refused refused) {
+            reject(talk, entry, refused.reason());
         }
     }
 
@@ -110,7 +135,7 @@ final class Sender {
         Talk talk = talks.computeIfAbsent(conversation.id(), _ -> new Talk(conversation));
         if (entry.isLast()) talks.remove(conversation.id());
         if (talk.isProbe()) return talk;
-        long at = entry.at() - world.plan().trafficStart();
+        long at = (sleeps ? clock.now() : entry.at()) - world.plan().trafficStart();
         if (entry.index() == 0)
             shardContext.history.conversation(at, talk.id(), conversation.from(), conversation.to());
         shardContext.history.scheduled(at, talk.id(), entry.index(), entry.size());
@@ -195,6 +220,7 @@ final class Sender {
             end(out, Reason.STREAM_CLOSED);
         }
         streams.clear();
+        saveUp();
     }
 
     private void fail(Outgoing out, long seq, Outcome outcome, Reason reason) {
