@@ -41,6 +41,11 @@ public interface Carrier {
         return false;
     }
 
-    /** Comes before a link's first packet. */
+    /** The router sends nothing more until {@link #onWoken}, and neither must its carrier. */
+default void onAsleep() {}
+
+default void onWoken() {}
+
+/** Comes before a link's first packet. */
     default void onDialling(Contact relay) {}
 }

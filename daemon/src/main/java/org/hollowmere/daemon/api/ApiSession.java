@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import org.hollowmere.core.router.Sleep;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -47,7 +48,7 @@ final class ApiSession {
         this.onUnblocked = onUnblocked;
         this.hangUp = hangUp;
         this.hasInputEnded = hasInputEnded;
-        labelledStreams = new LabelledStreams(services.loop(), outputQueue, waitingSends);
+        labelledStreams = new LabelledStreams(services.loop().whileOnline(), outputQueue, waitingSends);
         lookupAndPing = new LookupAndPing(services.loop());
     }
 
@@ -79,11 +80,12 @@ final class ApiSession {
                     lookupAndPing.lookup(
                             request.address("address"), binding == null ? null : binding.destination(), reply);
                 case "ping" -> lookupAndPing.ping(request.address("address"), reply);
-                case "status" -> reply.ok(StatusReport.of(services));
+                case "wake" -> { sleep().wake(); reply.ok(); }
+case "status" -> reply.ok(StatusReport.of(services));
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, credit, close, serve, delete_mailbox, lookup, ping, status or relay_records.");
+                            "\"op\" must be open, send, ack, credit, close, serve, delete_mailbox, lookup, ping, wake, status or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -135,8 +137,9 @@ final class ApiSession {
         }
 
         Placement placement = placement(request, mailbox);
+if (sleep().isEnabled() && (mailbox ? request.flag("one_copy", false) : publish)) throw Rejection.sleeps();
 
-        var attempt = new PendingOpen(request.reply(), services.loop(), this::whyLate, this::releaseDestination);
+        var attempt = new PendingOpen(request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
             bindDirect(attempt, Seed.generate(new SecureRandom()), publish);
@@ -150,13 +153,14 @@ final class ApiSession {
     private void serve(ApiRequest request) throws Rejection {
         if (pendingOpen != null)
             throw Rejection.badRequest("A connection holds one destination. Make another connection.");
-        Service service;
+        if (sleep().isEnabled()) throw Rejection.sleeps();
+Service service;
         try {
             service = Service.parse(request.text("name"), request.text("target"));
         } catch (Problem e) {
             throw Rejection.badRequest(e.what() + " " + e.hint());
         }
-        var attempt = new PendingOpen(request.reply(), services.loop(), this::whyLate, this::releaseDestination);
+        var attempt = new PendingOpen(request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         withKeysOf(service.name(), attempt, keys -> offerSite(attempt, keys, service));
     }
@@ -256,7 +260,9 @@ final class ApiSession {
         });
     }
 
-    private Rejection whyLate() {
+    private Sleep sleep() { return services.loop().router().sleep(); }
+
+private Rejection whyLate() {
         Destination destination = binding != null ? binding.destination() : offer != null ? offer.destination() : null;
         return destination == null ? Rejection.of(Reason.NOT_READY) : Rejection.notReady(destination);
     }

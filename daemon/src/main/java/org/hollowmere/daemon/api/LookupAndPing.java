@@ -39,7 +39,7 @@ final class LookupAndPing implements Destination.Listener {
 
     LookupAndPing(RouterLoop loop) {
         this.loop = loop;
-        pings = new Pings(loop);
+        pings = new Pings(loop.whileOnline());
         timeout = loop.timer(this::giveUp);
     }
 
@@ -54,7 +54,7 @@ final class LookupAndPing implements Destination.Listener {
     }
 
     void ping(Address address, ApiReply reply) throws Rejection {
-        long askedAt = loop.now();
+        long askedAt = loop.whileOnline().now();
         whenReady(new PendingRequest(from -> ping(from, address, reply, askedAt), reply));
     }
 

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import org.hollowmere.core.router.Sleep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +37,9 @@ final class StatusReport {
         Map<String, Object> report = Json.object("ready", status.ready(), "version", Version.TEXT);
         Awaited awaited = status.awaited();
         if (awaited != null) report.put("waiting_for", awaited.name().toLowerCase(Locale.ROOT));
-        report.put("listed", status.listed());
+        Sleep sleep = loop.router().sleep();
+if (sleep.isEnabled()) report.put("sleep", sleep.isAsleep() ? "asleep" : "awake");
+report.put("listed", status.listed());
         report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));
         report.put("floodfill", status.floodfill());
         report.put(

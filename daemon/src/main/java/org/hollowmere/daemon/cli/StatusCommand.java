@@ -38,7 +38,10 @@ final class StatusCommand extends ClientCommand {
             text.append("\nTraffic       ").append(traffic(status.object("traffic"), status.flag("listed")));
             text.append("\nVersion       ").append(status.text("version"));
         }
-        status.texts("mailboxes")
+        if (status.all().containsKey("sleep")) {
+text.append("\nSleep         ").append(status.text("sleep").equals("asleep") ? "asleep until its next call, or `hollowmere wake`" : "awake for a call");
+}
+status.texts("mailboxes")
                 .forEach(name -> text.append("\nMailbox       ").append(name));
         status.texts("warnings").forEach(warning -> text.append("\n\n").append(warning));
         output.show(status.all(), text.toString());

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param publicLocation whether anyone may know where its destinations are
  * @param mailQuotaMib the most disk that each mailbox may fill with messages, and again with their keys
  * @param bridge a file of bridges' cards, through which alone it reaches the network
+ * @param sleepMillis as in {@link RouterConfig}
  */
 public record Settings(
         Path data,
@@ -33,11 +34,11 @@ public record Settings(
         int mailQuotaMib,
         AppSettings apps,
         @Nullable Path bridge,
-        @Nullable MonthlyCap monthlyCap) {
+        @Nullable MonthlyCap monthlyCap, long sleepMillis) {
     public static final int DEFAULT_PORT = 7470;
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
 
-    /** With no bridge and no cap. */
+    /** With no bridge, cap or sleep. */
     public Settings(
             Path data,
             InetSocketAddress listen,
@@ -68,8 +69,7 @@ public record Settings(
                 maxAddresses,
                 mailQuotaMib,
                 apps,
-                null,
-                null);
+                null, null, RouterConfig.NO_SLEEP);
     }
 
     /** A relay with a small cap is not promoted. */

@@ -67,14 +67,16 @@ final class BridgeClient implements Lane.Listener {
     private final Crypto crypto;
     private final RandomGenerator random;
     private final List<Route> routes;
-    private final byte[] secret;
-    private final byte[] run;
+    
     private final Dialler dialler;
     private final Consumer<Parcel> receiver;
     private final Lanes lanes = new Lanes();
     private final List<Dial> dials = new ArrayList<>();
     private final Timer check;
-    private SendWindow window;
+    private byte[] secret;
+private byte[] run;
+private boolean asleep;
+private SendWindow window;
     private int current;
     private int tried;
     private long nextDialAt;
@@ -131,7 +133,7 @@ final class BridgeClient implements Lane.Listener {
     /** Why no connection has worked for longer than links survive, if none has. It completes a sentence. */
     @Nullable
     String trouble() {
-        if (!workingLanes().isEmpty()) return null;
+        if (asleep || !workingLanes().isEmpty()) return null;
         if (connections > 0 && timers.now() - workedAt < 2 * NEXT_ROUTE_MILLIS) return null;
         return lastFailure == null ? "nothing has answered" : lastFailure;
     }
@@ -154,7 +156,25 @@ final class BridgeClient implements Lane.Listener {
         return connections;
     }
 
-    void close() {
+    /** Closes every connection, and makes no other until {@link #wake}. */
+void sleep() {
+asleep = true;
+dropAll();
+check.cancel();
+}
+
+/** It comes with new tokens, which would otherwise link the places from which a device has called. */
+void wake() {
+asleep = false;
+secret = Bytes.random(random, Crypto.KEY);
+run = Bytes.random(random, Crypto.KEY);
+tried = failures = 0;
+pauseMillis = MIN_PAUSE_MILLIS;
+workedAt = nextDialAt = timers.now();
+check.after(0);
+}
+
+void close() {
         dials.forEach(Dial::cancel);
         lanes.all().forEach(lanes::remove);
         check.cancel();
@@ -191,6 +211,7 @@ final class BridgeClient implements Lane.Listener {
     }
 
     private void check() {
+if (asleep) return; // A connection may report its end after it was dropped.
         long now = timers.now();
         for (Dial dial : List.copyOf(dials)) {
             if (now - dial.startedAt >= DIAL_MILLIS) dial.fail("it did not answer");
