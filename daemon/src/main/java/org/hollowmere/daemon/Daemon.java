@@ -230,7 +230,8 @@ public final class Daemon implements AutoCloseable {
         parts.push(transport);
         try {
             RouterConfig config = config(settings, role, transport.endpoint(), internet)
-                    .withMaxGuards(settings.maxGuards()).withSleep(settings.sleepMillis())
+                    .withMaxGuards(settings.maxGuards())
+                    .withSleep(settings.sleepMillis())
                     .withMaxAddresses(role.maxAddresses())
                     .withMaxTunnelsPerAddress(role.maxTunnelsPerAddress(settings));
             return new RouterLoop(

@@ -42,10 +42,10 @@ public interface Carrier {
     }
 
     /** The router sends nothing more until {@link #onWoken}, and neither must its carrier. */
-default void onAsleep() {}
+    default void onAsleep() {}
 
-default void onWoken() {}
+    default void onWoken() {}
 
-/** Comes before a link's first packet. */
+    /** Comes before a link's first packet. */
     default void onDialling(Contact relay) {}
 }

@@ -106,7 +106,7 @@ final class SleepingRouter implements Router, Calls.Device {
 
     @Override
     public void connect() {
-setup.carrier().onWoken();
+        setup.carrier().onWoken();
         long away = Math.max(timers.now() - onlineAt, wallClock - onlineAtByWallClock);
         if (inheritedPeers == null && away < STALE_AFTER_MILLIS) {
             router.netDb().onWoken();
@@ -157,7 +157,7 @@ setup.carrier().onWoken();
     @Override
     public void hangUp() {
         router.hangUp();
-setup.carrier().onAsleep();
+        setup.carrier().onAsleep();
     }
 
     /** Between calls, and while one begins, it is as healthy as the last call found it, but does not know the time. */

@@ -1,12 +1,12 @@
 package org.hollowmere.daemon.api;
 
-import org.hollowmere.core.router.Sleep;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
@@ -80,8 +80,11 @@ final class ApiSession {
                     lookupAndPing.lookup(
                             request.address("address"), binding == null ? null : binding.destination(), reply);
                 case "ping" -> lookupAndPing.ping(request.address("address"), reply);
-                case "wake" -> { sleep().wake(); reply.ok(); }
-case "status" -> reply.ok(StatusReport.of(services));
+                case "wake" -> {
+                    sleep().wake();
+                    reply.ok();
+                }
+                case "status" -> reply.ok(StatusReport.of(services));
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
@@ -137,9 +140,10 @@ case "status" -> reply.ok(StatusReport.of(services));
         }
 
         Placement placement = placement(request, mailbox);
-if (sleep().isEnabled() && (mailbox ? request.flag("one_copy", false) : publish)) throw Rejection.sleeps();
+        if (sleep().isEnabled() && (mailbox ? request.flag("one_copy", false) : publish)) throw Rejection.sleeps();
 
-        var attempt = new PendingOpen(request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
+        var attempt = new PendingOpen(
+                request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
             bindDirect(attempt, Seed.generate(new SecureRandom()), publish);
@@ -154,13 +158,14 @@ if (sleep().isEnabled() && (mailbox ? request.flag("one_copy", false) : publish)
         if (pendingOpen != null)
             throw Rejection.badRequest("A connection holds one destination. Make another connection.");
         if (sleep().isEnabled()) throw Rejection.sleeps();
-Service service;
+        Service service;
         try {
             service = Service.parse(request.text("name"), request.text("target"));
         } catch (Problem e) {
             throw Rejection.badRequest(e.what() + " " + e.hint());
         }
-        var attempt = new PendingOpen(request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
+        var attempt = new PendingOpen(
+                request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         withKeysOf(service.name(), attempt, keys -> offerSite(attempt, keys, service));
     }
@@ -260,9 +265,11 @@ Service service;
         });
     }
 
-    private Sleep sleep() { return services.loop().router().sleep(); }
+    private Sleep sleep() {
+        return services.loop().router().sleep();
+    }
 
-private Rejection whyLate() {
+    private Rejection whyLate() {
         Destination destination = binding != null ? binding.destination() : offer != null ? offer.destination() : null;
         return destination == null ? Rejection.of(Reason.NOT_READY) : Rejection.notReady(destination);
     }

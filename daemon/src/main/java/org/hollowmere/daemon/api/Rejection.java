@@ -40,11 +40,13 @@ final class Rejection extends Exception {
     }
 
     static Rejection sleeps() {
-return new Rejection("sleeps", "This router sleeps, so it can publish no address. To send, open with \"publish\": false."
-+ " To receive, open a mailbox with hosts, and give out its drop. Or start the router without --sleep.");
-}
+        return new Rejection(
+                "sleeps",
+                "This router sleeps, so it can publish no address. To send, open with \"publish\": false."
+                        + " To receive, open a mailbox with hosts, and give out its drop. Or start the router without --sleep.");
+    }
 
-static Rejection taken() {
+    static Rejection taken() {
         return inUse("Another application has that name open. Stop it, or choose another name.");
     }
 

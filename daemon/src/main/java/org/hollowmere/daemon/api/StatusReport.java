@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.api;
 
-import org.hollowmere.core.router.Sleep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.daemon.config.Version;
 import org.hollowmere.daemon.mail.Mailboxes;
@@ -38,8 +38,8 @@ final class StatusReport {
         Awaited awaited = status.awaited();
         if (awaited != null) report.put("waiting_for", awaited.name().toLowerCase(Locale.ROOT));
         Sleep sleep = loop.router().sleep();
-if (sleep.isEnabled()) report.put("sleep", sleep.isAsleep() ? "asleep" : "awake");
-report.put("listed", status.listed());
+        if (sleep.isEnabled()) report.put("sleep", sleep.isAsleep() ? "asleep" : "awake");
+        report.put("listed", status.listed());
         report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));
         report.put("floodfill", status.floodfill());
         report.put(

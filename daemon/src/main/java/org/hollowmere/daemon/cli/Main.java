@@ -44,7 +44,7 @@ public final class Main {
             LookupCommand.class,
             PingCommand.class,
             SendCommand.class,
-WakeCommand.class,
+            WakeCommand.class,
             ListenCommand.class,
             ServeCommand.class,
             BrowseCommand.class,

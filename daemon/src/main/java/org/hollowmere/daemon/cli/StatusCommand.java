@@ -39,9 +39,13 @@ final class StatusCommand extends ClientCommand {
             text.append("\nVersion       ").append(status.text("version"));
         }
         if (status.all().containsKey("sleep")) {
-text.append("\nSleep         ").append(status.text("sleep").equals("asleep") ? "asleep until its next call, or `hollowmere wake`" : "awake for a call");
-}
-status.texts("mailboxes")
+            text.append("\nSleep         ")
+                    .append(
+                            status.text("sleep").equals("asleep")
+                                    ? "asleep until its next call, or `hollowmere wake`"
+                                    : "awake for a call");
+        }
+        status.texts("mailboxes")
                 .forEach(name -> text.append("\nMailbox       ").append(name));
         status.texts("warnings").forEach(warning -> text.append("\n\n").append(warning));
         output.show(status.all(), text.toString());

@@ -34,10 +34,11 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
         boolean known = directory.hasRouterIdentity();
         boolean listed = isListed(settings, known);
         if (settings.monthlyCap() != null) checkCap(settings, listed);
-if (settings.sleepMillis() != RouterConfig.NO_SLEEP && settings.apps().needDestinations()) {
-throw new Problem("A router that sleeps cannot have --socks, --sam, --serve, --newsroom-host or --mail-host, which need the network all the time.",
-"Use --client in place of --sleep, or run a second router with another --data.");
-}
+        if (settings.sleepMillis() != RouterConfig.NO_SLEEP && settings.apps().needDestinations()) {
+            throw new Problem(
+                    "A router that sleeps cannot have --socks, --sam, --serve, --newsroom-host or --mail-host, which need the network all the time.",
+                    "Use --client in place of --sleep, or run a second router with another --data.");
+        }
         if (settings.testnet() || settings.publicLocation())
             return new Role(listed, settings.client(), false, true, RouterConfig.SHARED_MEMORY);
         if (!listed && !known) {

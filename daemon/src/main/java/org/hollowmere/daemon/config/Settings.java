@@ -34,7 +34,8 @@ public record Settings(
         int mailQuotaMib,
         AppSettings apps,
         @Nullable Path bridge,
-        @Nullable MonthlyCap monthlyCap, long sleepMillis) {
+        @Nullable MonthlyCap monthlyCap,
+        long sleepMillis) {
     public static final int DEFAULT_PORT = 7470;
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
 
@@ -69,7 +70,9 @@ public record Settings(
                 maxAddresses,
                 mailQuotaMib,
                 apps,
-                null, null, RouterConfig.NO_SLEEP);
+                null,
+                null,
+                RouterConfig.NO_SLEEP);
     }
 
     /** A relay with a small cap is not promoted. */

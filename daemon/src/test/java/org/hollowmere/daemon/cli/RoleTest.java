@@ -83,20 +83,26 @@ class RoleTest {
     }
 
     @Test
-void aRouterThatSleepsRefusesWhateverNeedsAPublishedAddress() throws Exception {
-assertThatThrownBy(() -> start("--sleep", "--socks=7480")).hasMessageContaining("sleeps cannot have --socks");
-assertThatThrownBy(() -> start("--sleep-seconds=60", "--sam=7656")).hasMessageContaining("sleeps cannot");
-try (Daemon _ = start("--sleep"); Client client = Client.connect(directory.root())) {
-for (var reply : List.of(client.request("open"), client.request("open", "name", "box", "mailbox", true, "one_copy", true),
- client.request("serve", "name", "blog", "target", "127.0.0.1:8080"))) {
-assertThatThrownBy(() -> Client.await(reply)).isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo("sleeps"));
-}
-assertThat(client.openThrowaway()).endsWith(".hollow");
-}
-assertThat(directory.destinationNames()).isEmpty();
-}
+    void aRouterThatSleepsRefusesWhateverNeedsAPublishedAddress() throws Exception {
+        assertThatThrownBy(() -> start("--sleep", "--socks=7480")).hasMessageContaining("sleeps cannot have --socks");
+        assertThatThrownBy(() -> start("--sleep-seconds=60", "--sam=7656")).hasMessageContaining("sleeps cannot");
+        try (Daemon _ = start("--sleep");
+                Client client = Client.connect(directory.root())) {
+            for (var reply : List.of(
+                    client.request("open"),
+                    client.request("open", "name", "box", "mailbox", true, "one_copy", true),
+                    client.request("serve", "name", "blog", "target", "127.0.0.1:8080"))) {
+                assertThatThrownBy(() -> Client.await(reply))
+                        .isInstanceOfSatisfying(
+                                Refusal.class,
+                                refusal -> assertThat(refusal.code()).isEqualTo("sleeps"));
+            }
+            assertThat(client.openThrowaway()).endsWith(".hollow");
+        }
+        assertThat(directory.destinationNames()).isEmpty();
+    }
 
-@Test
+    @Test
     void aMonthlyCapThatCouldNotBeKeptIsRefused() {
         assertThatThrownBy(() -> start("--monthly-cap=1TB")).hasMessageContaining("does not relay");
         assertThatThrownBy(() -> start("--floodfill", "--monthly-cap=50GB")).hasMessageContaining("at least 200.0 GB");

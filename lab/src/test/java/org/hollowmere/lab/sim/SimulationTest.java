@@ -229,19 +229,26 @@ class SimulationTest {
     }
 
     @Test
-void sleepersFetchTheirMailAndSendWhatTheyHaveSavedUp(@TempDir Path out) throws Exception {
-Plan plan = Scenarios.plan("cost/sleepers", "routers=40", "floodfill_share=0.2", "warmup_s=100", "duration_s=200", "churn_per_hour=0",
- "network.lines.1.sleep_s=90", "traffic.messages_per_router_minute=2");
-JsonNode report = run(plan, Settings.of(1, true), out);
+    void sleepersFetchTheirMailAndSendWhatTheyHaveSavedUp(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "cost/sleepers",
+                "routers=40",
+                "floodfill_share=0.2",
+                "warmup_s=100",
+                "duration_s=200",
+                "churn_per_hour=0",
+                "network.lines.1.sleep_s=90",
+                "traffic.messages_per_router_minute=2");
+        JsonNode report = run(plan, Settings.of(1, true), out);
 
-assertThat(report.at("/calls/wake_to_mail_s/count").asLong()).isPositive();
-assertThat(report.at("/calls/failed").asLong()).isZero();
-assertThat(report.at("/messages/failed").asLong()).isZero();
-assertThat(report.at("/messages/confirmed").asLong()).isPositive();
-assertThat(report.at("/cost/by_line/sleeper/mb_per_day").asDouble()).isPositive();
-}
+        assertThat(report.at("/calls/wake_to_mail_s/count").asLong()).isPositive();
+        assertThat(report.at("/calls/failed").asLong()).isZero();
+        assertThat(report.at("/messages/failed").asLong()).isZero();
+        assertThat(report.at("/messages/confirmed").asLong()).isPositive();
+        assertThat(report.at("/cost/by_line/sleeper/mb_per_day").asDouble()).isPositive();
+    }
 
-private static JsonNode run(Plan plan, Settings settings, Path out) throws IOException, InterruptedException {
+    private static JsonNode run(Plan plan, Settings settings, Path out) throws IOException, InterruptedException {
         var summary = new ByteArrayOutputStream();
         var console = new PrintStream(summary, true, StandardCharsets.UTF_8);
         int exitCode = Reports.finish(out, Simulation.run(plan, settings, out, "this test"), console);

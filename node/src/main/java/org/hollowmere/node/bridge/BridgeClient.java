@@ -67,16 +67,16 @@ final class BridgeClient implements Lane.Listener {
     private final Crypto crypto;
     private final RandomGenerator random;
     private final List<Route> routes;
-    
+
     private final Dialler dialler;
     private final Consumer<Parcel> receiver;
     private final Lanes lanes = new Lanes();
     private final List<Dial> dials = new ArrayList<>();
     private final Timer check;
     private byte[] secret;
-private byte[] run;
-private boolean asleep;
-private SendWindow window;
+    private byte[] run;
+    private boolean asleep;
+    private SendWindow window;
     private int current;
     private int tried;
     private long nextDialAt;
@@ -157,24 +157,24 @@ private SendWindow window;
     }
 
     /** Closes every connection, and makes no other until {@link #wake}. */
-void sleep() {
-asleep = true;
-dropAll();
-check.cancel();
-}
+    void sleep() {
+        asleep = true;
+        dropAll();
+        check.cancel();
+    }
 
-/** It comes with new tokens, which would otherwise link the places from which a device has called. */
-void wake() {
-asleep = false;
-secret = Bytes.random(random, Crypto.KEY);
-run = Bytes.random(random, Crypto.KEY);
-tried = failures = 0;
-pauseMillis = MIN_PAUSE_MILLIS;
-workedAt = nextDialAt = timers.now();
-check.after(0);
-}
+    /** It comes with new tokens, which would otherwise link the places from which a device has called. */
+    void wake() {
+        asleep = false;
+        secret = Bytes.random(random, Crypto.KEY);
+        run = Bytes.random(random, Crypto.KEY);
+        tried = failures = 0;
+        pauseMillis = MIN_PAUSE_MILLIS;
+        workedAt = nextDialAt = timers.now();
+        check.after(0);
+    }
 
-void close() {
+    void close() {
         dials.forEach(Dial::cancel);
         lanes.all().forEach(lanes::remove);
         check.cancel();
@@ -211,7 +211,7 @@ void close() {
     }
 
     private void check() {
-if (asleep) return; // A connection may report its end after it was dropped.
+        if (asleep) return; // A connection may report its end after it was dropped.
         long now = timers.now();
         for (Dial dial : List.copyOf(dials)) {
             if (now - dial.startedAt >= DIAL_MILLIS) dial.fail("it did not answer");

@@ -133,12 +133,17 @@ public final class BridgeTransport implements Transport {
     }
 
     @Override
-public void onAsleep() { flush(); thread.execute(client::sleep); }
+    public void onAsleep() {
+        flush();
+        thread.execute(client::sleep);
+    }
 
-@Override
-public void onWoken() { thread.execute(client::wake); }
+    @Override
+    public void onWoken() {
+        thread.execute(client::wake);
+    }
 
-@Override
+    @Override
     public void send(Endpoint to, byte[] packet, int length) {
         Dialled relay = relays.get(to);
         RouterId id = relay == null || Deadline.monotonicClock() < relay.checkedUntil ? null : relay.id;

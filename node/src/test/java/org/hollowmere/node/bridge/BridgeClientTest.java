@@ -36,24 +36,24 @@ class BridgeClientTest {
     }
 
     @Test
-void aSleepingDeviceHasNoConnectionAndComesBackAsAStranger() throws Malformed {
-user.reach(relay);
+    void aSleepingDeviceHasNoConnectionAndComesBackAsAStranger() throws Malformed {
+        user.reach(relay);
 
-user.client.sleep();
-network.run(1_000);
-int wires = first.wires.size();
-network.run(600_000);
-assertThat(first.openWires()).isEmpty();
-assertThat(first.wires).hasSize(wires);
-assertThat(user.client.trouble()).isNull();
+        user.client.sleep();
+        network.run(1_000);
+        int wires = first.wires.size();
+        network.run(600_000);
+        assertThat(first.openWires()).isEmpty();
+        assertThat(first.wires).hasSize(wires);
+        assertThat(user.client.trouble()).isNull();
 
-user.client.wake();
-assertThat(user.reach(relay)).isLessThan(1_000);
-assertThat(network.sent.stream().map(Datagram::from).distinct()).hasSize(2);
-assertThat(second.wires).isEmpty();
-}
+        user.client.wake();
+        assertThat(user.reach(relay)).isLessThan(1_000);
+        assertThat(network.sent.stream().map(Datagram::from).distinct()).hasSize(2);
+        assertThat(second.wires).isEmpty();
+    }
 
-@Test
+    @Test
     void whoeverInspectsTlsSeesNeitherPacketsNorRelays() throws Malformed {
         network.run(1_000);
         Parcel parcel = network.initiation(relay);
