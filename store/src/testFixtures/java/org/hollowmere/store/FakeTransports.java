@@ -5,11 +5,13 @@ import java.io.InterruptedIOException;
 import java.nio.channels.Channel;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
@@ -33,6 +35,9 @@ public final class FakeTransports {
     }
 
     public final Map<Address, RpcTransport.Service> services = new ConcurrentHashMap<>();
+    /** How many requests hosts have held so far. */
+    public final AtomicInteger held = new AtomicInteger();
+
     public volatile Tap tap = (_, _, _) -> {};
 
     /** What a peer has acknowledged of requests that it has yet to answer. */
@@ -163,7 +168,13 @@ public final class FakeTransports {
                 Tap onArrival = showToNewTap(whenSent, request);
                 RpcTransport.Service service = services.get(to);
                 if (service == null) throw new IOException("not_found");
-                byte[] response = service.answer(from, request);
+                var holds = new ArrayList<CompletableFuture<Void>>();
+                byte[] response = service.answerOrHold(from, request, holds::add);
+                for (CompletableFuture<Void> hold : holds) {
+                    held.incrementAndGet();
+                    hold.join();
+                    response = service.answer(from, request);
+                }
                 if (services.get(to) != service) throw new IOException("peer_restarted");
                 showToNewTap(onArrival, request);
                 return CompletableFuture.completedFuture(response);

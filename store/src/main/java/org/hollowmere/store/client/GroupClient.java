@@ -205,6 +205,13 @@ public final class GroupClient implements AutoCloseable {
         }
     }
 
+    /** The selection has some kinds, and one box. It calls nobody yet, and the caller closes it. */
+    public Watch watch(Selection selection, byte[] credential) {
+        if (!Request.Watch.canHave(selection))
+            throw new IllegalArgumentException("a watch names its kinds, and one box");
+        return new Watch(this, format, selection, credential);
+    }
+
     /** A record or its tombstone, from any host that gives it. Use {@link #check} to learn that none has it. */
     public Optional<Entry> get(RecordId id, Patience patience) throws InterruptedIOException {
         Broadcast.Result<Optional<Entry>> result = new Broadcast<>(this, _ -> new Request.Get(List.of(id)), answer -> {

@@ -1,10 +1,12 @@
 package org.hollowmere.store.disk;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.protocol.Place;
@@ -24,6 +26,10 @@ import org.hollowmere.store.wire.Suite;
 public record Reads(Shelf shelf) {
     /** A response ends with the record that passes this, since strangers share little memory for responses. */
     private static final int RESPONSE_BYTES = 256 << 10;
+    /** With so many lines and a view, what a watch brings is still a short response. */
+    private static final int PUSHED_BYTES = 12 << 10;
+
+    private static final int PUSHED_LINES = 32;
 
     public List<Holding> check(List<RecordId> ids) throws IOException {
         return check(ids, false);
@@ -77,6 +83,29 @@ public record Reads(Shelf shelf) {
         });
     }
 
+    /** A record that is too long is only named. */
+    public Response.Listing newer(Selection selection, Place after) throws IOException {
+        return shelf.use(table -> {
+            Place end = table.end();
+            if (after.log() != end.log()) return new Response.Listing(List.of(), end, false);
+            List<Listed> found = table.list(selection, after.position(), PUSHED_LINES);
+            List<Listed> lines = inline(table, found.stream().map(Listed::id).toList(), 0, PUSHED_BYTES);
+            lines.replaceAll(it -> it.bytes().length > PUSHED_BYTES ? it.withoutBytes() : it);
+            boolean more = lines.size() < found.size() || found.size() == PUSHED_LINES;
+            return new Response.Listing(
+                    lines, more ? new Place(end.log(), lines.getLast().position()) : end, more);
+        });
+    }
+
+    /** It completes once {@link #newer} has something, or after the limit. Empty if it has already, or too many are waiting. */
+    public Optional<CompletableFuture<Void>> awaitNewer(Selection selection, Place after, Duration limit)
+            throws IOException {
+        return shelf.use(table -> after.log() == table.end().log()
+                        && table.list(selection, after.position(), 1).isEmpty()
+                ? shelf.watchers().add(selection, limit)
+                : Optional.empty());
+    }
+
     /** The box's floor, if it has one, and then the records above both that and {@code after}. */
     public Response.Listing scan(Request.Scan scan) throws IOException {
         Tag box = scan.box();
@@ -91,9 +120,7 @@ public record Reads(Shelf shelf) {
             int floors = ids.size();
             ids.addAll(table.idsIn(box, from, Range.Key.LAST.id(), Entry.MAX_BATCH));
             List<Listed> lines = inline(table, ids, floors, scan.bytes());
-            if (!scan.bodies())
-                lines.subList(floors, lines.size())
-                        .replaceAll(it -> new Listed(it.position(), it.id(), it.version(), new byte[0]));
+            if (!scan.bodies()) lines.subList(floors, lines.size()).replaceAll(Listed::withoutBytes);
             return new Response.Listing(lines, table.end(), lines.size() < ids.size() || ids.size() >= Entry.MAX_BATCH);
         });
     }

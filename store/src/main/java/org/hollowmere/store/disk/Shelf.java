@@ -38,6 +38,7 @@ public final class Shelf implements Closeable {
     private final ChunkFiles files;
     private final Policy policy;
     private final Runnable onDamage;
+    private final Watchers watchers = new Watchers();
     private volatile Label label;
     private volatile @Nullable RecordTable table;
     private volatile boolean hasFoundDamage;
@@ -167,6 +168,10 @@ public final class Shelf implements Closeable {
 
     Policy policy() {
         return policy;
+    }
+
+    Watchers watchers() {
+        return watchers;
     }
 
     ChunkFiles files() {

@@ -128,6 +128,7 @@ public final class Writer {
         if (stored.isEmpty()) return;
 
         onChange.run();
+        stored.forEach(shelf.watchers()::onStored);
         for (Entry entry : stored) shelf.policy().onStored(entry, table);
         for (Entry entry : stored) {
             if (entry.floor().isPresent()) eraseBelowFloor(table, entry.box());

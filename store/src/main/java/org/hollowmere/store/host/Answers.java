@@ -1,8 +1,12 @@
 package org.hollowmere.store.host;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.disk.Bulk;
@@ -25,6 +29,7 @@ import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +54,19 @@ final class Answers {
      * both before and after, and names only the runs that are in both. Declining instead would let a host that keeps
      * beginning runs stop the other two.
      */
-    Response.Envelope to(Address caller, byte[] bytes) {
+    Response.Envelope to(Address caller, byte[] bytes, @Nullable Consumer<CompletableFuture<Void>> hold) {
         try {
             Request.Envelope envelope =
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
             Standing before = host.standing();
             Response response = answer(caller, envelope.request(), before);
+            if (hold != null
+                    && envelope.request() instanceof Request.Watch watch
+                    && response instanceof Response.Listing listing
+                    && listing.lines().isEmpty())
+                reads.awaitNewer(watch.selection(), watch.after(), Duration.ofSeconds(watch.seconds()))
+                        .ifPresent(hold);
             Standing after = host.standingFor(caller);
             boolean isSameRun =
                     before.view().runOf(host.address()).equals(after.view().runOf(host.address()));
@@ -114,6 +125,14 @@ final class Answers {
                                 .isPresent()
                         ? reads.scan(scan)
                         : notAllowed;
+            case Request.Watch(byte[] credential, Selection selection, Place after, int _) -> {
+                // What a host copies while it catches up is not news, and may be overdue.
+                if (!serving) yield Response.Declined.as(Refusal.Reason.CATCHING_UP);
+                yield policy.mayList(caller, selection, credential, host.isVouchedFor())
+                                .equals(Optional.of(selection))
+                        ? reads.newer(selection, after)
+                        : notAllowed;
+            }
             case Request.PutChunk chunk -> putChunk(chunk);
             case Request.GetChunk(RecordId id, int index) ->
                 parts.bulk()

@@ -52,6 +52,24 @@ public sealed interface Request {
         }
     }
 
+    /**
+     * As {@link ListLog}, for a short response with the records in it. While there are none, the host may hold it for that
+     * long. A place in another log means the end of this one, and is answered at once.
+     */
+    record Watch(byte[] credential, Selection selection, Place after, int seconds) implements Request {
+        public static final int MAX_SECONDS = 300;
+
+        public static boolean canHave(Selection selection) {
+            return !selection.kinds().isEmpty() && selection.boxes().size() == 1;
+        }
+
+        private static Watch read(WireReader in) throws Malformed {
+            var watch = new Watch(Request.credential(in), Selection.read(in), Place.read(in), in.u16());
+            if (!canHave(watch.selection) || watch.seconds > MAX_SECONDS) throw new Malformed("a watch asks too much");
+            return watch;
+        }
+    }
+
     record Get(List<RecordId> ids) implements Request {}
 
     record PutChunk(byte[] credential, RecordId id, int index, byte[] chunk) implements Request {}
@@ -97,6 +115,7 @@ public sealed interface Request {
                         Encoding.number(in),
                         in.flag());
             case 13 -> new FindGone(Encoding.list(in, Range.SIZE, Range.Key::read));
+            case 14 -> Watch.read(in);
             default -> throw new Malformed("unknown request");
         };
     }
@@ -122,6 +141,11 @@ public sealed interface Request {
                 Encoding.writeOptional(
                         out.u8(12).blob(credential).bytes(box.reveal()), after, (id, _) -> out.bytes(id.reveal()));
                 out.u32(bytes).flag(bodies);
+            }
+            case Watch(byte[] credential, Selection selection, Place after, int seconds) -> {
+                selection.write(out.u8(14).blob(credential));
+                after.write(out);
+                out.u16(seconds);
             }
             case Get(List<RecordId> ids) -> Encoding.writeIds(out.u8(5), ids);
             case PutChunk(byte[] credential, RecordId id, int index, byte[] chunk) ->

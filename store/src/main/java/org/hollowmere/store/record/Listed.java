@@ -20,6 +20,10 @@ public record Listed(long position, RecordId id, long version, byte[] bytes) {
         Encoding.writeLongBlob(out.i64(position).bytes(id.reveal()).i64(version), bytes);
     }
 
+    public Listed withoutBytes() {
+        return new Listed(position, id, version, new byte[0]);
+    }
+
     public boolean isTombstone() {
         return version == Entry.TOMBSTONE;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.store.platform.Days;
@@ -81,6 +82,15 @@ public interface RpcTransport {
     @FunctionalInterface
     interface Service {
         byte[] answer(Address caller, byte[] request);
+
+        /**
+         * The same, for a server that can hold a request. If the service has nothing to say yet, it may give {@code hold} a
+         * future. The server then drops this response, and asks for the {@link #answer} when that completes. It completes the
+         * future itself if it will wait no longer.
+         */
+        default byte[] answerOrHold(Address caller, byte[] request, Consumer<CompletableFuture<Void>> hold) {
+            return answer(caller, request);
+        }
 
         /** Whether the caller is known to belong to the group. It is asked on the router's thread, and must not wait. */
         default boolean isMember(Address caller) {

@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
@@ -19,10 +21,11 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the requests of a published destination to a {@link RpcTransport.Service}, one at a time for each stream, and
- * the streams in turn. It belongs to the router's thread.
+ * the streams in turn. One that the service holds takes no thread. It belongs to the router's thread.
  *
  * <p>A response takes the destination's memory until its caller acknowledges it, which a hostile caller never does. So
  * each member of the group has a budget, and all strangers share one. When a budget is exceeded, the stream that has
@@ -53,7 +56,10 @@ public final class StreamServer {
     private static final class Budget {
         final int limit;
         final int window;
-        final Set<Caller> callers = new LinkedHashSet<>();
+        /** Only those with a charge, so that idle streams cost an eviction nothing. */
+        final Set<Caller> charged = new LinkedHashSet<>();
+
+        int callers;
         long used;
 
         Budget(int limit, int window) {
@@ -72,6 +78,10 @@ public final class StreamServer {
 
         final Deque<byte[]> unsent = new ArrayDeque<>();
         final Pieces requests = new Pieces();
+        /** Present from when its first call is held until that is answered. */
+        @Nullable
+        CompletableFuture<Void> hold;
+
         boolean scheduled;
         long requestBytes;
         long responseBytes;
@@ -81,6 +91,10 @@ public final class StreamServer {
         Caller(Stream stream, Budget budget) {
             this.stream = stream;
             this.budget = budget;
+        }
+
+        void endHold() {
+            if (hold != null) hold.complete(null);
         }
 
         boolean isBlocked() {
@@ -125,6 +139,7 @@ public final class StreamServer {
             caller.requests.add(piece).ifPresent(request -> {
                 caller.calls.add(new Call(seq, request));
                 caller.requestBytes += request.length + MESSAGE_OVERHEAD;
+                caller.endHold();
                 advance(caller);
             });
         } catch (Malformed _) {
@@ -150,8 +165,9 @@ public final class StreamServer {
         if (caller == null) return;
         ready.remove(caller);
         caller.budget.used -= caller.charge;
-        caller.budget.callers.remove(caller);
-        if (caller.budget.callers.isEmpty()) members.remove(stream.peer(), caller.budget);
+        caller.budget.charged.remove(caller);
+        caller.endHold();
+        if (--caller.budget.callers == 0) members.remove(stream.peer(), caller.budget);
     }
 
     void onDuplicated(boolean duplicated) {
@@ -162,9 +178,8 @@ public final class StreamServer {
         Budget budget = service.isMember(stream.peer())
                 ? members.computeIfAbsent(stream.peer(), _ -> new Budget(MEMBER_BYTES, MEMBER_WINDOW_BYTES))
                 : strangers;
-        var caller = new Caller(stream, budget);
-        budget.callers.add(caller);
-        return caller;
+        budget.callers++;
+        return new Caller(stream, budget);
     }
 
     private void advance(Caller caller) {
@@ -189,10 +204,12 @@ public final class StreamServer {
         long charge = caller.unborrowedBytes() + (caller.isBlocked() ? caller.requestBytes : 0);
         budget.used += charge - caller.charge;
         caller.charge = charge;
+        if (charge > 0) budget.charged.add(caller);
+        else budget.charged.remove(caller);
         long now = clock.getAsLong();
         while (budget.used > budget.limit) {
             evict(Collections.max(
-                    budget.callers,
+                    budget.charged,
                     Comparator.comparingLong(each -> each.charge * (now - each.waitingSince + ROUND_TRIP_MILLIS))));
         }
     }
@@ -209,20 +226,37 @@ public final class StreamServer {
             working++;
             Address peer = caller.stream.peer();
             byte[] request = caller.calls.element().request;
-            workers.execute(() -> work(caller, peer, request));
+            boolean mayHold = caller.hold == null;
+            workers.execute(() -> work(caller, peer, request, mayHold));
         }
     }
 
-    private void work(Caller caller, Address peer, byte[] request) {
+    private void work(Caller caller, Address peer, byte[] request, boolean mayHold) {
         try {
-            byte[] response = service.answer(peer, request);
-            loop.execute(() -> onResponse(caller, response));
+            var held = new AtomicReference<CompletableFuture<Void>>();
+            byte[] response = mayHold ? service.answerOrHold(peer, request, held::set) : service.answer(peer, request);
+            CompletableFuture<Void> hold = held.get();
+            loop.execute(hold == null ? () -> onResponse(caller, response) : () -> onHeld(caller, hold));
         } finally {
             loop.execute(() -> {
                 working--;
                 dispatch();
             });
         }
+    }
+
+    /** It is acknowledged, since it may be held past its deadline. Another request ends the hold, so none queue behind it. */
+    private void onHeld(Caller caller, CompletableFuture<Void> hold) {
+        caller.hold = hold;
+        if (callers.containsKey(caller.stream) && caller.calls.size() == 1)
+            caller.stream.ack(caller.calls.element().seq);
+        else caller.endHold();
+        var _ = hold.thenRunAsync(
+                () -> {
+                    if (callers.containsKey(caller.stream)) ready.add(caller);
+                    dispatch();
+                },
+                loop);
     }
 
     /** A request is acknowledged only now, so the streaming layer's window bounds the queue of requests. */

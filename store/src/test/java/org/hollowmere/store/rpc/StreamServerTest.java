@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
@@ -13,7 +16,7 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Id;
 import org.junit.jupiter.api.Test;
 
-/** A request is one byte, the number of KiB that its response is to have, less one. */
+/** A request is one byte, the number of KiB that its response is to have, less one. With 1 KiB it is held first. */
 class StreamServerTest {
     /** The chunks that a host asks another for at once. */
     private static final int WINDOW = 8;
@@ -21,6 +24,7 @@ class StreamServerTest {
     private static final Address MEMBER = address(0);
 
     private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private final List<CompletableFuture<Void>> holds = new ArrayList<>();
     private long now;
 
     /** As in the streaming layer, no stream has room while the destination has 6 MiB in flight. */
@@ -30,6 +34,15 @@ class StreamServerTest {
         @Override
         public byte[] answer(Address caller, byte[] request) {
             return new byte[(Byte.toUnsignedInt(request[0]) + 1) << 10];
+        }
+
+        @Override
+        public byte[] answerOrHold(Address caller, byte[] request, Consumer<CompletableFuture<Void>> hold) {
+            if (request[0] == 0) {
+                holds.add(new CompletableFuture<>());
+                hold.accept(holds.getLast());
+            }
+            return answer(caller, request);
         }
 
         @Override
@@ -71,6 +84,37 @@ class StreamServerTest {
         assertThat(source.ended).isFalse();
     }
 
+    @Test
+    void heldRequestsHaveTheirReceiptsAndKeepNobodyWaiting() {
+        var watchers = new ArrayList<FakeStream>();
+        for (int i = 1; i <= 50_000; i++) {
+            watchers.add(new FakeStream(address(i)));
+            watchers.getLast().ask(1);
+        }
+        var other = new FakeStream(MEMBER);
+        other.ask(2);
+        holds.get(7).complete(null);
+        settle();
+
+        assertThat(other.unacknowledged).hasSize(1);
+        assertThat(watchers.stream().filter(it -> !it.unacknowledged.isEmpty())).containsExactly(watchers.get(7));
+        assertThat(watchers.stream().filter(it -> it.ended || it.receipts != 1)).isEmpty();
+    }
+
+    @Test
+    void aHoldEndsWithItsStreamOrWithTheNextRequest() {
+        var gone = new FakeStream(address(1));
+        gone.ask(1);
+        server.onClosed(gone);
+        var impatient = new FakeStream(address(2));
+        impatient.ask(1);
+        impatient.ask(2);
+
+        assertThat(holds).hasSize(2).allMatch(CompletableFuture::isDone);
+        assertThat(gone.unacknowledged).isEmpty();
+        assertThat(impatient.unacknowledged).containsExactly(1 << 10, 2 << 10);
+    }
+
     private static Address address(int number) {
         return new Address(ByteBuffer.allocate(Id.SIZE).putInt(number).array());
     }
@@ -83,6 +127,7 @@ class StreamServerTest {
         final Deque<Integer> unacknowledged = new ArrayDeque<>();
         final Address peer;
         long requests;
+        long receipts;
         boolean ended;
 
         FakeStream(Address peer) {
@@ -123,7 +168,9 @@ class StreamServerTest {
         }
 
         @Override
-        public void ack(long seq) {}
+        public void ack(long seq) {
+            receipts = seq + 1;
+        }
 
         @Override
         public void close() {

@@ -1,0 +1,49 @@
+package org.hollowmere.store.disk;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
+
+/** The watches that a host holds, by box. None has a thread, and a record visits only its own box's. Any thread may use it. */
+final class Watchers {
+    static final int MAX_WATCHERS = 65_536;
+    /** Beyond this the oldest is answered, since its caller has most likely gone. */
+    static final int MAX_PER_BOX = 8;
+
+    private record Watcher(Selection selection, CompletableFuture<Void> due) {}
+
+    private final Map<Tag, List<Watcher>> byBox = new HashMap<>();
+    private int count;
+
+    /** It completes with the next such record, or after that time. Its holder may complete it too. Empty if there are too many. */
+    synchronized Optional<CompletableFuture<Void>> add(Selection selection, Duration limit) {
+        Tag box = selection.boxes().getFirst();
+        List<Watcher> others = byBox.getOrDefault(box, List.of());
+        if (others.size() >= MAX_PER_BOX) others.getFirst().due.complete(null);
+        if (count >= MAX_WATCHERS) return Optional.empty();
+        var watcher = new Watcher(selection, new CompletableFuture<>());
+        byBox.computeIfAbsent(box, _ -> new ArrayList<>(1)).add(watcher);
+        count++;
+        var _ = watcher.due.thenRun(() -> remove(box, watcher));
+        return Optional.of(watcher.due.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    synchronized void onStored(Entry entry) {
+        for (Watcher watcher : List.copyOf(byBox.getOrDefault(entry.box(), List.of()))) {
+            if (watcher.selection.includes(entry)) watcher.due.complete(null);
+        }
+    }
+
+    private synchronized void remove(Tag box, Watcher watcher) {
+        byBox.computeIfPresent(box, (_, watchers) -> watchers.remove(watcher) && watchers.isEmpty() ? null : watchers);
+        count--;
+    }
+}
