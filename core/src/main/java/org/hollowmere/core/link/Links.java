@@ -288,11 +288,6 @@ public final class Links {
         context.uplink().favourOwnUntil(time);
     }
 
-    /** Lets the pacer make up for turns that are this late. */
-    public void catchUpWith(long lagMillis) {
-        context.uplink().catchUpWith(lagMillis);
-    }
-
     /** Treats the uplink as no wider than this, or than the narrowest line that links work on. */
     public void setCeilingKbit(int kbit) {
         context.capacity().setCeilingKbit(kbit);

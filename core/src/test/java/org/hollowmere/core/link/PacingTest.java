@@ -53,7 +53,6 @@ class PacingTest {
     @Test
     void theUplinkIsFilledByARouterWithThreeTurnsASecond() {
         Node a = network.add(1_000);
-        a.links.catchUpWith(333);
         Node.send(a.connect(b), 0, 2_000, EXPEDITED);
         for (int turn = 0; turn < 30; turn++) {
             a.frozen = false;
@@ -62,6 +61,35 @@ class PacingTest {
             network.run(332);
         }
         assertThat(a.counter("bytes_sent") * 8 / 10_000).isBetween(400L, 960L);
+    }
+
+    /** It used to send one lead in each turn, and the queue that was left throttled every tunnel through it. */
+    @Test
+    void soItIsByOneWhoseTurnsAreOnlyALittleLate() {
+        Node a = network.add(1_000);
+        Node.send(a.connect(b), 0, 2_000, EXPEDITED);
+        for (int turn = 0; turn < 125; turn++) {
+            a.frozen = false;
+            network.run(1);
+            a.frozen = true;
+            network.run(79);
+        }
+        assertThat(a.counter("bytes_sent") * 8 / 10_000).isBetween(850L, 960L);
+    }
+
+    @Test
+    void onePauseIsNotMadeUpFor() {
+        Node a = network.add(1_000);
+        Node.send(a.connect(b), 0, 2_000, EXPEDITED);
+        network.run(1_000);
+        a.frozen = true;
+        network.run(300);
+        network.log.clear();
+
+        a.frozen = false;
+        network.run(5);
+
+        assertThat(network.sentBy(a)).hasSizeBetween(1, 5);
     }
 
     @Test

@@ -158,11 +158,6 @@ public final class Relay {
         if (hops.isEmpty()) admission.skipHysteresis();
     }
 
-    /** Smoothed, and under 400 ms. */
-    public long lagMillis() {
-        return admission.lagMillis();
-    }
-
     public boolean isShortOfCpu() {
         return admission.isShortOfCpu();
     }

@@ -126,10 +126,6 @@ public final class TunnelAdmission {
         if (lagMillis <= MAX_LAG_MILLIS) calmReportsAwaited = 0;
     }
 
-    long lagMillis() {
-        return lagMillis;
-    }
-
     boolean isShortOfCpu() {
         return calmReportsAwaited > 0;
     }

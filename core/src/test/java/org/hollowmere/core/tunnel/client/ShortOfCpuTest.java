@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.App;
+import org.hollowmere.core.router.LateTurns;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.junit.jupiter.api.Tag;
@@ -88,15 +89,15 @@ class ShortOfCpuTest {
         assertThat(apps).allMatch(app -> app.callingTunnels().inbound().isEmpty());
     }
 
-    /** A shortage lasts while the lag is over 40 ms, and a modem may hold only 100 ms. */
+    /** A modem may hold only 100 ms. */
     @Test
     void aBurstIsNoLongerThanTurnsAreLate() {
         int kbit = 1_000;
         var narrow = new VirtualNetwork(4, 20, kbit, FloodfillPolicy.NEVER);
         Machine slow = narrow.relays.getFirst();
+        LateTurns.impose(narrow, slow, () -> 50);
         slow.host();
-        for (int lag : new int[] {1_000, 1_000, 50, 50, 50, 50, 50, 50, 50})
-            slow.router().reportLag(lag);
+        narrow.settle(slow.endpoint, slow);
         narrow.run(1_000);
         List<VirtualNetwork.Packet> packets = narrow.capture();
 
