@@ -11,7 +11,7 @@
 
   <properties>
     <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
-    <unit.forks>0.125C</unit.forks>
+    <unit.forks>0.25C</unit.forks>
     <twelvemonkeys.version>3.15.3</twelvemonkeys.version>
   </properties>
 

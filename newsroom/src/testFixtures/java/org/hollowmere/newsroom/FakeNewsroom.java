@@ -353,8 +353,8 @@ final class FakeNewsroom implements AutoCloseable {
     /** A journalist who is in the roster, and has published prekeys. */
     JournalistStore hire(String name) throws Exception {
         Path folder = root.resolve(name);
-        admin.addJournalist(
-                JournalistStore.create(folder, PASSPHRASE, name, invitation, new BootstrapOptions(List.of(), true, 1)));
+        admin.addJournalist(CachedStretching.creating(() -> JournalistStore.create(
+                folder, PASSPHRASE, name, invitation, new BootstrapOptions(List.of(), true, 1))));
         publish();
         JournalistStore desk = unlock(folder);
         sync(desk);
@@ -362,7 +362,7 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     JournalistStore unlock(Path folder) throws Problem {
-        desks.add(JournalistStore.unlock(folder, PASSPHRASE));
+        desks.add(CachedStretching.unlocking(() -> JournalistStore.unlock(folder, PASSPHRASE)));
         return desks.getLast();
     }
 
