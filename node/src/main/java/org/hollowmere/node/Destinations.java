@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Router;
@@ -27,7 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class Destinations implements Opener {
     public static final String DUPLICATE_WARNING =
             "One of this router's addresses is also online at another router, which gets some of what is sent to it."
-                    + " Close it at one of the two. If the other is not yours, the keys are stolen: announce a new address.";
+                    + " Close it at one of the two, or give each a slot of its own."
+                    + " If the other is not yours, the keys are stolen: announce a new address.";
 
     /** As {@link Router#open}. */
     @FunctionalInterface
@@ -146,6 +148,11 @@ public final class Destinations implements Opener {
         @Override
         public boolean lacksSafeRoute() {
             return destination.lacksSafeRoute();
+        }
+
+        @Override
+        public void takeSlot(Slot slot) {
+            destination.takeSlot(slot);
         }
 
         @Override

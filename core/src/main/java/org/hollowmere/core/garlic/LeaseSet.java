@@ -10,9 +10,26 @@ import org.hollowmere.core.tunnel.cell.Lease;
  * @param incarnation random at each start of the destination; a stream is bound to one
  * @param startedBy a time on the owner's clock, no later than {@code version}, by which this incarnation had begun
  * @param leases the fastest first
+ * @param others the address's other slots that floodfills say are online. It is a hint, which nobody has signed
  */
-public record LeaseSet(long version, long incarnation, long startedBy, PreKey preKey, List<Lease> leases) {
+public record LeaseSet(
+        long version, long incarnation, long startedBy, PreKey preKey, List<Lease> leases, Slot slot, SlotSet others) {
     public static final int MAX_LEASES = 16;
+
+    /** Of an address that one router serves. */
+    public LeaseSet(long version, long incarnation, long startedBy, PreKey preKey, List<Lease> leases) {
+        this(version, incarnation, startedBy, preKey, leases, Slot.SOLE, SlotSet.NONE);
+    }
+
+    /** Whether other routers may serve the address too. */
+    public boolean isOneOfSeveral() {
+        return slot.shared() || !others.isEmpty();
+    }
+
+    /** Its own slot, and the others. */
+    public SlotSet slots() {
+        return SlotSet.of(slot.number()).with(others);
+    }
 
     /** Whether the owner says that it started after that time. One that has run for long gives no time of its own. */
     public boolean startedAfter(long time) {

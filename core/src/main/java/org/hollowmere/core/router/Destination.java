@@ -1,6 +1,7 @@
 package org.hollowmere.core.router;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
@@ -33,6 +34,9 @@ public interface Destination extends Resolver {
      */
     default void hideIncomingTransfers() {}
 
+    /** Makes this one of several routers that serve the address. It must be called in the turn that opened it. */
+    void takeSlot(Slot slot);
+
     Aliases aliases();
 
     RouterStatus.OfDestination status();
@@ -51,7 +55,7 @@ public interface Destination extends Resolver {
          */
         default void onStillReady() {}
 
-        /** Another router is online with the same keys, and receives some of the traffic. Repeated while that lasts. */
+        /** Another router is online with the same keys and slot, and receives some of the traffic. Repeated while that lasts. */
         default void onDuplicate() {}
 
         /** Floodfills have acknowledged a changed lease set. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
@@ -86,6 +87,11 @@ final class SleepingDestination implements Destination {
     @Override
     public boolean lacksSafeRoute() {
         return call != null && call.hosted.lacksSafeRoute();
+    }
+
+    @Override
+    public void takeSlot(Slot slot) {
+        throw new UnsupportedOperationException("a device that sleeps publishes nothing");
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.hollowmere.core.router;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Receipt;
@@ -31,6 +32,11 @@ final class SleepingStream implements Stream {
     SleepingStream(SleepingDestination destination, Address peer) {
         this.destination = destination;
         this.peer = peer;
+    }
+
+    @Override
+    public Slot slot() {
+        return bound == null ? Slot.SOLE : bound.slot();
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.hollowmere.core.stream;
 
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.SlotSet;
 
 /** Finds lease sets. */
 public interface Resolver {
@@ -20,6 +21,11 @@ public interface Resolver {
 
     interface Answer {
         void onFound(LeaseSet leaseSet);
+
+        /** The lease set is of one of these slots if that can be had, and otherwise of any. */
+        default SlotSet wanted() {
+            return SlotSet.ALL;
+        }
 
         /** Whether the application keeps asking for this peer, so that promise 4 waits for the answer. */
         default boolean isUrgent() {

@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Slot;
 
 /** A two-way message stream with one incarnation of one destination. Each direction numbers its messages from 0. */
 public interface Stream {
@@ -8,6 +9,11 @@ public interface Stream {
     long OUTCOME_WITHIN_MILLIS = 60_000;
 
     Address peer();
+
+    /** Which of the peer's routers has a stream that we opened. It is known from the first {@link StreamListener#onDelivered}. */
+    default Slot slot() {
+        return Slot.SOLE;
+    }
 
     /**
      * Whether a message with that much data would be accepted now. False while a new stream waits for admission, the

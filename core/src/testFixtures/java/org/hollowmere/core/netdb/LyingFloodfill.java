@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.RouterId;
@@ -89,7 +90,8 @@ public class LyingFloodfill extends AnsweringIntruder {
     public LeaseRecord junk(int size) {
         byte[] ciphertext = new byte[size];
         Crypto.Signer signer = network.crypto.signer(env.randomKey());
-        return new LeaseRecord(FreshnessSignature.make(signer, 1, now(), ciphertext, network.crypto), ciphertext);
+        return new LeaseRecord(
+                FreshnessSignature.make(signer, Slot.SOLE, 1, now(), ciphertext, network.crypto), ciphertext);
     }
 
     public void post(Contact floodfill, NetDbRequest request) throws Malformed {

@@ -15,6 +15,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.LookupClient;
 import org.hollowmere.core.netdb.record.Alias;
@@ -132,6 +133,9 @@ public final class FakeRouter implements Opener {
         public boolean lacksSafeRoute() {
             return false;
         }
+
+        @Override
+        public void takeSlot(Slot slot) {}
 
         @Override
         public Aliases aliases() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
@@ -83,6 +84,6 @@ class ByzantineRouterTest {
     }
 
     private static LeaseRecord record(long version) {
-        return new LeaseRecord(new FreshnessSignature(KEY, version, 0, new byte[64]), new byte[0]);
+        return new LeaseRecord(new FreshnessSignature(KEY, Slot.SOLE, version, 0, new byte[64]), new byte[0]);
     }
 }

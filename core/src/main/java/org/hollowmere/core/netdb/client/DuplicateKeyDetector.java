@@ -3,12 +3,13 @@ package org.hollowmere.core.netdb.client;
 import java.util.function.LongConsumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 
 /**
- * Detects that another router is running a destination with the same keys. A floodfill's SUPERSEDED reply is unsigned,
+ * Detects that another router is running a destination with the same keys, in the same slot. A floodfill's SUPERSEDED reply is unsigned,
  * so it only triggers a lookup. The evidence is a fresh, signed lease set of another incarnation.
  */
 public final class DuplicateKeyDetector {
@@ -47,14 +48,20 @@ public final class DuplicateKeyDetector {
         return timers.now() < duplicatedUntil;
     }
 
-    /** Called when a floodfill claims to hold a version above {@code ownVersion}. */
-    public void onSuperseded(long ownVersion) {
+    /** Called when a floodfill claims to hold a version above our own. */
+    public void onSuperseded(LeaseSet own) {
         if (timers.now() < nextCheckAt) return;
         nextCheckAt = timers.now() + CHECK_INTERVAL_MILLIS;
-        lookups.lookUp(address, ownVersion, true, new LookupClient.Listener() {
+        lookups.lookUp(address, own.version(), true, new LookupClient.Listener() {
+            @Override
+            public SlotSet wanted() {
+                return SlotSet.of(own.slot().number());
+            }
+
             @Override
             public void onFound(LeaseSet found) {
-                if (found.incarnation() == incarnation) return;
+                if (found.incarnation() == incarnation
+                        || !wanted().has(found.slot().number())) return;
                 duplicatedUntil = timers.now() + REMEMBERED_MILLIS;
                 onDuplicate.accept(found.version());
             }

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CongestionWindow;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.Denial;
-import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Replication;
@@ -57,9 +57,11 @@ final class Lookup {
     }
 
     interface Listener {
-        Use onRecord(LeaseRecord record, boolean othersAwaited);
+        Use onRecord(NetDbReply.Found found, boolean othersAwaited);
 
-        void onLateRecord(LeaseRecord record);
+        void onLateRecord(NetDbReply.Found found);
+
+        SlotSet wanted();
 
         /** Whether a caller is waiting that has neither a lease set nor a recent negative result for the address. */
         boolean isFirstContact();
@@ -189,7 +191,11 @@ final class Lookup {
                 List.of(0L),
                 replica.contact(),
                 pair.in().lease());
-        tunnelRpc.send(pair, cacheNode, new NetDbRequest.Lookup(key, table.position(replica), replyTo), traceTag);
+        tunnelRpc.send(
+                pair,
+                cacheNode,
+                new NetDbRequest.Lookup(key, table.position(replica), replyTo, listener.wanted()),
+                traceTag);
         return timeout;
     }
 
@@ -211,8 +217,8 @@ final class Lookup {
      */
     private void onReply(Ask ask, @Nullable RouterInfo replica, NetDbReply reply) {
         tunnelRpc.onHeard(ask.floodfill);
-        LeaseRecord record = reply instanceof NetDbReply.Found(LeaseRecord found)
-                        && found.freshness().key().equals(key)
+        NetDbReply.Found record = reply instanceof NetDbReply.Found found
+                        && found.record().freshness().key().equals(key)
                 ? found
                 : null;
         if (over) {

@@ -7,14 +7,13 @@ import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.DailyKeys;
-import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
+import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.time.ExpiringMap;
-import org.hollowmere.core.time.NetworkTime;
-import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +36,11 @@ public final class LookupClient {
 
         void onFailed(Failure failure);
 
+        /** The answer is of one of these slots if the floodfills that were asked have one, and otherwise of any. */
+        default SlotSet wanted() {
+            return SlotSet.ALL;
+        }
+
         /** Whether the lookup passes those that wait for a congestion window. */
         default boolean isUrgent() {
             return false;
@@ -51,13 +55,7 @@ public final class LookupClient {
      */
     private static final long NEGATIVE_CACHE_MILLIS = 30_000;
 
-    /**
-     * The cache lifetime for a busy destination. Its share changes every second, and limits load only if senders follow
-     * it.
-     */
-    private static final long BUSY_REUSE_MILLIS = 3_000;
-
-    private record Known(FreshnessSignature freshness, LeaseSet leaseSet, long heardAt) {}
+    private record Query(Address address, SlotSet wanted) {}
 
     private record Waiter(long newerThan, boolean mayUseCache, long requestedAt, Listener listener) {}
 
@@ -65,18 +63,18 @@ public final class LookupClient {
     private final FloodfillTable table;
     private final TunnelRpcClient tunnelRpc;
     private final LookupObserver observer;
-    private final ExpiringMap<Address, Known> cache;
+    private final LeaseSetCache cache;
     /** Recent negative results that a quorum of replicas confirmed. */
     private final ExpiringMap<Address, Failure> negativeCache;
 
-    private final Map<Address, Pending> pending = new LinkedHashMap<>();
+    private final Map<Query, Pending> pending = new LinkedHashMap<>();
 
     public LookupClient(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, LookupObserver observer) {
         this.env = env;
         this.table = table;
         this.tunnelRpc = tunnelRpc;
         this.observer = observer;
-        this.cache = new ExpiringMap<>(env.timers(), FreshnessSignature.GOOD_FOR_MILLIS, 256);
+        this.cache = new LeaseSetCache(env);
         this.negativeCache = new ExpiringMap<>(env.timers(), NEGATIVE_CACHE_MILLIS, 64);
     }
 
@@ -101,8 +99,9 @@ public final class LookupClient {
     }
 
     private void begin(Address address, Waiter waiter) {
-        LeaseSet cached = reusable(cache.get(address));
-        Pending lookup = pending.get(address);
+        var query = new Query(address, waiter.listener.wanted());
+        LeaseSet cached = cache.reusable(address, query.wanted);
+        Pending lookup = pending.get(query);
         if (cached != null && waiter.mayUseCache && cached.version() > waiter.newerThan) {
             observer.onResolved(address, cached, waiter.requestedAt, true);
             waiter.listener.onFound(cached);
@@ -112,8 +111,8 @@ public final class LookupClient {
             env.timers().after(500, () -> waiter.listener.onFailed(Failure.NOT_READY));
         } else {
             try {
-                lookup = new Pending(address, waiter);
-                pending.put(address, lookup);
+                lookup = new Pending(query, waiter);
+                pending.put(query, lookup);
                 lookup.search.round();
             } catch (Malformed _) {
                 waiter.listener.onFailed(Failure.NOT_FOUND); // The address is not a valid key, so nobody can host it.
@@ -121,35 +120,17 @@ public final class LookupClient {
         }
     }
 
-    private @Nullable LeaseSet reusable(@Nullable Known known) {
-        boolean outdated = known != null && known.leaseSet.isBusy() && env.now() - known.heardAt > BUSY_REUSE_MILLIS;
-        return outdated ? null : usable(known);
-    }
-
-    /**
-     * Checks freshness and removes expired leases. Every result, cached or not, passes through here when it is
-     * returned.
-     */
-    private @Nullable LeaseSet usable(@Nullable Known known) {
-        NetworkTime time = env.time();
-        if (known == null || !time.isSynchronised() || !known.freshness.isFresh(time.latest())) return null;
-        LeaseSet all = known.leaseSet;
-        List<Lease> live =
-                all.leases().stream().filter(lease -> lease.isLive(time)).toList();
-        return live.isEmpty()
-                ? null
-                : new LeaseSet(all.version(), all.incarnation(), all.startedBy(), all.preKey(), live);
-    }
-
     private final class Pending implements Lookup.Listener {
         final List<Waiter> waiters = new ArrayList<>(1);
         final Lookup search;
+        private final Query query;
         private final Address address;
         private final DailyKeys keys;
         private boolean heard;
 
-        Pending(Address address, Waiter first) throws Malformed {
-            this.address = address;
+        Pending(Query query, Waiter first) throws Malformed {
+            this.query = query;
+            this.address = query.address;
             waiters.add(first);
             keys = DailyKeys.of(env.crypto(), address, DailyKeys.day(env.time().now()));
             var key = new BlindedKey(env.crypto().blind(address.reveal(), keys.blindingFactor()));
@@ -157,30 +138,40 @@ public final class LookupClient {
         }
 
         @Override
-        public Lookup.Use onRecord(LeaseRecord record, boolean othersAwaited) {
-            Known newest = keep(record);
+        public SlotSet wanted() {
+            return query.wanted;
+        }
+
+        @Override
+        public Lookup.Use onRecord(NetDbReply.Found found, boolean othersAwaited) {
+            LeaseSet newest = keep(found);
             if (newest == null) return Lookup.Use.USELESS;
             heard = true;
-            boolean isNews = waiters.stream().anyMatch(waiter -> newest.freshness.version() > waiter.newerThan);
+            boolean isNews = query.wanted.has(newest.slot().number())
+                    && waiters.stream().anyMatch(waiter -> newest.version() > waiter.newerThan);
             return (isNews || !othersAwaited) && completeWithKnownRecord()
                     ? Lookup.Use.ENOUGH
                     : Lookup.Use.WAIT_FOR_NEWER;
         }
 
-        /** Under long queues every reply may miss its deadline, so a late record is kept for the next lookup. */
+        /** Under long queues every reply may miss its deadline, so a late record is kept for the next lookup. So is another slot's. */
         @Override
-        public void onLateRecord(LeaseRecord record) {
-            if (heard || keep(record) == null) return;
+        public void onLateRecord(NetDbReply.Found found) {
+            SlotSet slot = SlotSet.of(found.record().freshness().slot().number());
+            boolean isOfUse = !heard || (!found.others().isEmpty() && cache.reusable(address, slot) == null);
+            if (!isOfUse || keep(found) == null) return;
             heard = true;
-            Pending next = pending.get(address);
+            Pending next = pending.get(query);
             if (next != null) next.heard = true;
         }
 
         @Override
         public boolean completeWithKnownRecord() {
-            LeaseSet leaseSet = heard ? usable(cache.get(address)) : null;
+            if (!heard) return false;
+            LeaseSet leaseSet = cache.get(address, query.wanted);
+            if (leaseSet == null) leaseSet = cache.get(address, SlotSet.ALL);
             if (leaseSet == null) return false;
-            pending.remove(address);
+            pending.remove(query);
             for (Waiter waiter : waiters) {
                 observer.onResolved(address, leaseSet, waiter.requestedAt, false);
                 waiter.listener.onFound(leaseSet);
@@ -222,28 +213,19 @@ public final class LookupClient {
         private void fail(Failure failure) {
             search.stop();
             if (completeWithKnownRecord()) return;
-            pending.remove(address);
+            pending.remove(query);
             for (Waiter waiter : waiters) waiter.listener.onFailed(failure);
         }
 
-        /** Verifies and caches a record. Returns the newest one now known, or null if this one is unusable. */
-        private @Nullable Known keep(LeaseRecord record) {
-            Known found = read(record);
-            if (found == null || usable(found) == null) return null;
-            Known cached = cache.get(address);
-            Known newest = cached != null && usable(cached) != null && cached.freshness.isNewerThan(found.freshness)
-                    ? cached
-                    : found;
-            cache.put(address, newest);
-            negativeCache.remove(address);
-            return newest;
-        }
-
-        private @Nullable Known read(LeaseRecord record) {
+        /** Verifies and caches a record. Returns the newest now known of its slot, or null if this one is unusable. */
+        private @Nullable LeaseSet keep(NetDbReply.Found found) {
+            LeaseRecord record = found.record();
             try {
-                return record.isAuthentic(env.crypto())
-                        ? new Known(record.freshness(), keys.decrypt(env.crypto(), record), env.now())
-                        : null;
+                if (!record.isAuthentic(env.crypto())) return null;
+                LeaseSet newest =
+                        cache.put(address, record.freshness(), keys.decrypt(env.crypto(), record), found.others());
+                if (newest != null) negativeCache.remove(address);
+                return newest;
             } catch (Malformed _) {
                 return null;
             }

@@ -133,7 +133,8 @@ public final class Publication {
         // Rounded down to a second, to hide this router's clock offset. Rounding down only shortens the validity.
         long now = env.time().earliest() / 1000 * 1000;
         record = new LeaseRecord(
-                FreshnessSignature.make(signer, newest.version(), now, ciphertext, env.crypto()), ciphertext);
+                FreshnessSignature.make(signer, newest.slot(), newest.version(), now, ciphertext, env.crypto()),
+                ciphertext);
         chooseReplicas(record.freshness().key());
         turn++;
         List<Replica> due = due(newest.version());
@@ -335,7 +336,7 @@ public final class Publication {
             }
         } else if (reply == NetDbReply.Status.NOT_FOUND) {
             resendRecord(replica);
-        } else if (reply instanceof NetDbReply.Found(LeaseRecord held)) {
+        } else if (reply instanceof NetDbReply.Found(LeaseRecord held, var _)) {
             if (isOurs(held) && held.freshness().version() >= version && listener.outranks(held.freshness())) return;
             listener.onSuperseded();
             suspect(replica);
@@ -347,7 +348,7 @@ public final class Publication {
 
     private boolean isOurs(LeaseRecord held) {
         return record != null
-                && held.freshness().key().equals(record.freshness().key())
+                && held.freshness().recordKey().equals(record.freshness().recordKey())
                 && held.isAuthentic(env.crypto());
     }
 

@@ -9,6 +9,8 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.DailyKeys;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
@@ -77,7 +79,7 @@ public final class Publisher implements Publication.Listener {
         void onRenewals(int outboundTurn, boolean repeated);
 
         /** A floodfill claims to hold a version above ours. */
-        void onSuperseded(long ownVersion);
+        void onSuperseded(LeaseSet own);
     }
 
     /** The destination to publish. */
@@ -93,6 +95,7 @@ public final class Publisher implements Publication.Listener {
     private final Timer renewal;
     private final Timer announcement;
     private final TreeMap<Long, Publication> byDay = new TreeMap<>();
+    private Slot slot = Slot.SOLE;
     private @Nullable LeaseSet current;
     private List<Tunnel.Inbound> publishedTunnels = List.of();
     private long renewedAt = Long.MIN_VALUE;
@@ -160,6 +163,12 @@ public final class Publisher implements Publication.Listener {
         outrank(itsVersion);
     }
 
+    /** Before the first publication. */
+    public void takeSlot(Slot taken) {
+        assert current == null;
+        slot = taken;
+    }
+
     /** The address was open on this router a moment ago, and had reached this version. */
     public void startAbove(long version) {
         outrankedVersion = version;
@@ -199,7 +208,7 @@ public final class Publisher implements Publication.Listener {
     @Override
     public void onSuperseded() {
         superseded = true;
-        if (!closed && current != null) listener.onSuperseded(current.version());
+        if (!closed && current != null) listener.onSuperseded(current);
     }
 
     /**
@@ -285,7 +294,7 @@ public final class Publisher implements Publication.Listener {
         version = Math.max(version, Math.max(outrankedVersion, old == null ? 0 : old.version()) + 1);
         long startedAt = startedAt();
         long startedBy = version - startedAt <= MAX_STATED_AGE_MILLIS ? Math.min(startedAt, version) : version;
-        current = new LeaseSet(version, subject.incarnation, startedBy, preKey, leases);
+        current = new LeaseSet(version, subject.incarnation, startedBy, preKey, leases, slot, SlotSet.NONE);
         assert version > acknowledged : "versions only rise";
         observer.onPublishing(current);
         return current;

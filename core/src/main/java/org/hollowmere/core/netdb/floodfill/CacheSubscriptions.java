@@ -12,7 +12,6 @@ import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Parts;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.wire.Endpoint;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads the load of a popular key from a replica to cache nodes. A floodfill that forwards a lookup for such a key is
@@ -57,12 +56,14 @@ final class CacheSubscriptions {
         return ++count.fetches >= HOT_FROM;
     }
 
-    void subscribe(Link cacheNode, BlindedKey key, @Nullable LeaseRecord record) {
+    void subscribe(Link cacheNode, BlindedKey key, List<LeaseRecord> records) {
         ExpiringMap<Endpoint, Link> cacheNodes = subscribers.get(key);
         if (cacheNodes == null) cacheNodes = new ExpiringMap<>(env.timers(), SUBSCRIPTION_MILLIS, MAX_SUBSCRIBERS);
         subscribers.put(key, cacheNodes);
         cacheNodes.put(cacheNode.endpoint(), cacheNode);
-        if (record != null) push(cacheNode, new NetDbRequest.Store(record, null).toBytes());
+        // All or none, since a cache node that has one slot's record asks for no other.
+        if (!cacheNode.hasRoomBelow(MAX_QUEUED)) return;
+        for (LeaseRecord record : records) push(cacheNode, new NetDbRequest.Store(record, null).toBytes());
     }
 
     /** QUIET may start a watch. A cache node that is not told goes on forwarding its lookups. */
@@ -101,11 +102,10 @@ final class CacheSubscriptions {
         }
         if (cacheNodes.isEmpty()) return;
         byte[] bytes = change.get().toBytes();
-        for (Link cacheNode : cacheNodes) push(cacheNode, bytes);
+        for (Link cacheNode : cacheNodes) if (cacheNode.hasRoomBelow(MAX_QUEUED)) push(cacheNode, bytes);
     }
 
     private void push(Link cacheNode, byte[] request) {
-        if (!cacheNode.hasRoomBelow(MAX_QUEUED)) return;
         for (byte[] part : Parts.split(env.random().nextLong(), request)) {
             cacheNode.send(NetDbFrame.of(NetDbFrame.PUSH, part));
         }

@@ -1,18 +1,21 @@
 package org.hollowmere.core.netdb.floodfill;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.NetDbReply;
+import org.hollowmere.core.netdb.record.RecordKey;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lease records, each kept only while its owner renews it. Half of the capacity is first come, first served, with no
+ * Lease records, one for each key and slot, each kept only while its owner renews it. Half of the capacity is first come, first served, with no
  * eviction. The other half is a {@link RandomEvictionMap}, so that an attacker who fills the store cannot lock others
  * out.
  */
@@ -21,7 +24,7 @@ public final class LeaseRecordStore {
     private static final long KEEP_MILLIS = 60_000;
 
     private final Environment env;
-    private final ExpiringMap<BlindedKey, LeaseRecord> settled;
+    private final ExpiringMap<RecordKey, LeaseRecord> settled;
     private final RandomEvictionMap probation;
 
     /** So that a renewal or an update is not verified again when it is put. */
@@ -34,9 +37,21 @@ public final class LeaseRecordStore {
     }
 
     /** The reader checks freshness itself. Checking here only avoids sending a record that it would reject. */
+    FreshRecords allFresh(BlindedKey key) {
+        List<LeaseRecord> records = held(key);
+        records.removeIf(record -> !isFresh(record.freshness()));
+        return new FreshRecords(records);
+    }
+
+    /** Of the slot that was renewed last. */
     @Nullable
     LeaseRecord fresh(BlindedKey key) {
-        LeaseRecord record = held(key);
+        return allFresh(key).latest();
+    }
+
+    @Nullable
+    LeaseRecord fresh(RecordKey id) {
+        LeaseRecord record = held(id);
         return record != null && isFresh(record.freshness()) ? record : null;
     }
 
@@ -51,13 +66,22 @@ public final class LeaseRecordStore {
 
     /** Fresh or not. */
     @Nullable
-    LeaseRecord held(BlindedKey key) {
-        LeaseRecord record = settled.get(key);
-        return record != null ? record : probation.get(key);
+    LeaseRecord held(RecordKey id) {
+        LeaseRecord record = settled.get(id);
+        return record != null ? record : probation.get(id);
+    }
+
+    private List<LeaseRecord> held(BlindedKey key) {
+        var records = new ArrayList<LeaseRecord>(1);
+        for (int slot = 0; slot < Slot.COUNT; slot++) {
+            LeaseRecord record = held(new RecordKey(key, slot));
+            if (record != null) records.add(record);
+        }
+        return records;
     }
 
     boolean hasHad(BlindedKey key) {
-        return held(key) != null;
+        return !held(key).isEmpty();
     }
 
     /** Whether a missing record may have been evicted. */
@@ -68,7 +92,7 @@ public final class LeaseRecordStore {
     /** The held record with this signature. Null unless the signature covers it. */
     @Nullable
     LeaseRecord renewedBy(FreshnessSignature freshness) {
-        LeaseRecord held = held(freshness.key());
+        LeaseRecord held = held(freshness.recordKey());
         if (held == null || held.freshness().version() != freshness.version()) return null;
         var renewed = new LeaseRecord(freshness, held.ciphertext());
         return isAuthentic(renewed) ? renewed : null;
@@ -77,14 +101,14 @@ public final class LeaseRecordStore {
     /** Null unless the held record has the key part that this signature covers. */
     @Nullable
     LeaseRecord updatedBy(FreshnessSignature freshness, byte[] leasePart) {
-        LeaseRecord held = held(freshness.key());
+        LeaseRecord held = held(freshness.recordKey());
         LeaseRecord updated = held == null ? null : held.updated(freshness, leasePart);
         return updated != null && isAuthentic(updated) ? updated : null;
     }
 
     public NetDbReply.Status put(LeaseRecord record) throws Malformed {
         FreshnessSignature freshness = record.freshness();
-        LeaseRecord held = held(freshness.key());
+        LeaseRecord held = held(freshness.recordKey());
         if (!isFresh(freshness)) return NetDbReply.Status.UNSURE;
         if (!isAuthentic(record)) throw new Malformed("forged record");
         // Two incarnations can make the same version in one second. The later is told, and makes a higher one.
@@ -119,7 +143,7 @@ public final class LeaseRecordStore {
     }
 
     private boolean keep(LeaseRecord record) {
-        BlindedKey key = record.freshness().key();
+        RecordKey key = record.freshness().recordKey();
         assert !(settled.has(key) && probation.get(key) != null);
         if (!settled.has(key) && settled.isFull()) return probation.put(record);
         probation.remove(key);

@@ -2,9 +2,9 @@ package org.hollowmere.core.netdb.floodfill;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
+import org.hollowmere.core.netdb.record.RecordKey;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * thousands of hitting a given victim, whose owner stores it again at its next renewal.
  */
 final class RandomEvictionMap {
-    private static final int PROBES_FOR_A_FREE_SLOT = 16;
+    private static final int PROBES_FOR_A_FREE_PLACE = 16;
 
     private final Timers timers;
     private final RandomGenerator random;
-    private final ExpiringMap<BlindedKey, LeaseRecord> records;
+    private final ExpiringMap<RecordKey, LeaseRecord> records;
 
-    /** A slot is free once its key has no record. */
-    private final @Nullable BlindedKey[] slots;
+    /** A place is free once its key has no record. */
+    private final @Nullable RecordKey[] places;
 
     private long evictedAt = Long.MIN_VALUE;
 
@@ -30,23 +30,23 @@ final class RandomEvictionMap {
         this.timers = timers;
         this.random = random;
         records = new ExpiringMap<>(timers, keepMillis, capacity);
-        slots = new BlindedKey[capacity];
+        places = new RecordKey[capacity];
     }
 
     @Nullable
-    LeaseRecord get(BlindedKey key) {
+    LeaseRecord get(RecordKey key) {
         return records.get(key);
     }
 
     /** False if the record was refused. */
     boolean put(LeaseRecord record) {
-        BlindedKey key = record.freshness().key();
-        if (!records.has(key) && !takeSlot(key, record.isLongEnoughToBeReal())) return false;
+        RecordKey key = record.freshness().recordKey();
+        if (!records.has(key) && !takePlace(key, record.isLongEnoughToBeReal())) return false;
         records.put(key, record);
         return true;
     }
 
-    void remove(BlindedKey key) {
+    void remove(RecordKey key) {
         records.remove(key);
     }
 
@@ -59,23 +59,23 @@ final class RandomEvictionMap {
         return records.values();
     }
 
-    private boolean takeSlot(BlindedKey key, boolean mayEvict) {
-        int slot = random.nextInt(slots.length);
-        for (int probe = 1; probe < PROBES_FOR_A_FREE_SLOT && occupant(slot) != null; probe++) {
-            slot = random.nextInt(slots.length);
+    private boolean takePlace(RecordKey key, boolean mayEvict) {
+        int place = random.nextInt(places.length);
+        for (int probe = 1; probe < PROBES_FOR_A_FREE_PLACE && occupant(place) != null; probe++) {
+            place = random.nextInt(places.length);
         }
-        BlindedKey occupant = occupant(slot);
+        RecordKey occupant = occupant(place);
         if (occupant != null) {
             if (!mayEvict) return false;
             records.remove(occupant);
             evictedAt = timers.now();
         }
-        slots[slot] = key;
+        places[place] = key;
         return true;
     }
 
-    private @Nullable BlindedKey occupant(int slot) {
-        BlindedKey key = slots[slot];
+    private @Nullable RecordKey occupant(int place) {
+        RecordKey key = places[place];
         return key != null && records.has(key) ? key : null;
     }
 }

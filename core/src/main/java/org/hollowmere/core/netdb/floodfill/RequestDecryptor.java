@@ -4,10 +4,10 @@ import java.util.Arrays;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
-import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.NetDbRequest;
+import org.hollowmere.core.netdb.record.RecordKey;
 import org.hollowmere.core.netdb.record.RequestEnvelope;
 import org.hollowmere.core.netdb.record.ShortRenewals;
 import org.hollowmere.core.time.ExpiringMap;
@@ -20,7 +20,7 @@ public final class RequestDecryptor {
     /** A request, and the key of its envelope. */
     record Opened(NetDbRequest request, byte[] key) {}
 
-    private record Expected(ShortRenewals renewals, BlindedKey record) {}
+    private record Expected(ShortRenewals renewals, RecordKey record) {}
 
     private final Crypto crypto;
     private final byte[] secret;
@@ -47,7 +47,7 @@ public final class RequestDecryptor {
     }
 
     /** A request to store or renew that record has come in an envelope with that key. */
-    void expectShortRenewals(byte[] envelopeKey, BlindedKey record) {
+    void expectShortRenewals(byte[] envelopeKey, RecordKey record) {
         var renewals = new ShortRenewals(crypto, envelopeKey);
         if (expected.has(renewals.handle()) || !expected.isFull())
             expected.put(renewals.handle(), new Expected(renewals, record));

@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -66,7 +67,14 @@ public record DailyKeys(byte[] blindingFactor, byte[] recordKey) {
         if (count > LeaseSet.MAX_LEASES) throw new Malformed("too many leases");
         var leases = new ArrayList<Lease>(count);
         while (leases.size() < count) leases.add(Lease.read(in));
-        return new LeaseSet(record.freshness().version(), incarnation, startedBy, preKey, List.copyOf(leases));
+        return new LeaseSet(
+                record.freshness().version(),
+                incarnation,
+                startedBy,
+                preKey,
+                List.copyOf(leases),
+                record.freshness().slot(),
+                SlotSet.NONE);
     }
 
     private byte[] seal(Environment env, WireWriter plain) {

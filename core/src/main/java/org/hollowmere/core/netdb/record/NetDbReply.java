@@ -2,6 +2,7 @@ package org.hollowmere.core.netdb.record;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.path.RelayList;
@@ -12,7 +13,12 @@ import org.hollowmere.core.wire.WireWriter;
 
 /** A floodfill's reply. Records and denials are signed. The other replies are only as trustworthy as the floodfill. */
 public sealed interface NetDbReply {
-    record Found(LeaseRecord record) implements NetDbReply {}
+    /** {@code others} are the key's other slots of which the floodfill has fresh records. */
+    record Found(LeaseRecord record, SlotSet others) implements NetDbReply {
+        public Found(LeaseRecord record) {
+            this(record, SlotSet.NONE);
+        }
+    }
 
     /** A cache node's "not found", backed by denials that the key's replicas signed. */
     record Denied(List<Denial> denials) implements NetDbReply {}
@@ -80,6 +86,7 @@ public sealed interface NetDbReply {
                     case 2 -> AliasEntries.read(in);
                     case 3 -> new Relays(in.rest());
                     case 4 -> new Denied(Denial.readAll(in));
+                    case 5 -> new Found(LeaseRecord.read(in), new SlotSet(in.u8()));
                     default -> throw new Malformed("unknown reply");
                 });
     }
@@ -94,7 +101,10 @@ public sealed interface NetDbReply {
 
     default WireWriter write(WireWriter out) {
         return switch (this) {
-            case Found(LeaseRecord record) -> record.write(out.u8(1));
+            case Found(LeaseRecord record, SlotSet others) ->
+                others.isEmpty()
+                        ? record.write(out.u8(1))
+                        : record.write(out.u8(5)).u8(others.bits());
             case Relays(byte[] bytes) -> out.u8(3).bytes(bytes);
             case Denied(List<Denial> denials) -> Denial.writeAll(denials, out.u8(4));
             case Status status -> out.u8(0).u8(status.ordinal());

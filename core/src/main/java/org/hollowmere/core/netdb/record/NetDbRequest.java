@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.record;
 
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -15,10 +16,18 @@ public sealed interface NetDbRequest {
     /** A new version that reuses the key part of the ciphertext that the floodfill holds. */
     record Update(FreshnessSignature freshness, byte[] leasePart, ReturnAddress replyTo) implements NetDbRequest {}
 
-    /** A floodfill with no fresh copy forwards the lookup to the one at position {@code replica}, which replies. */
-    record Lookup(BlindedKey key, long replica, ReturnAddress replyTo) implements NetDbRequest {
+    /**
+     * A floodfill with no fresh copy forwards the lookup to the one at position {@code replica}, which replies.
+     *
+     * @param wanted the reply has one of these slots if it can, and otherwise any
+     */
+    record Lookup(BlindedKey key, long replica, ReturnAddress replyTo, SlotSet wanted) implements NetDbRequest {
         /** Padded to limit amplification: the usual reply is under four times this size. Two lookups fit one cell. */
         private static final int SIZE = 400;
+
+        public Lookup(BlindedKey key, long replica, ReturnAddress replyTo) {
+            this(key, replica, replyTo, SlotSet.ALL);
+        }
     }
 
     record StoreAlias(
@@ -37,7 +46,11 @@ public sealed interface NetDbRequest {
             case 2 -> in.end(new Renew(FreshnessSignature.read(in), in.flag() ? ReturnAddress.read(in) : null));
             case 3 -> {
                 if (in.remaining() != Lookup.SIZE - 1) throw new Malformed("a lookup is padded");
-                yield new Lookup(new BlindedKey(in.bytes(Id.SIZE)), in.i64(), ReturnAddress.read(in));
+                yield new Lookup(
+                        new BlindedKey(in.bytes(Id.SIZE)),
+                        in.i64(),
+                        ReturnAddress.read(in),
+                        SlotSet.ALL.without(new SlotSet(in.u8())));
             }
             case 4 ->
                 in.end(new StoreAlias(
@@ -54,12 +67,12 @@ public sealed interface NetDbRequest {
         };
     }
 
-    /** The key of the lease record that it stores or renews, if it does. */
-    default @Nullable BlindedKey published() {
+    /** The lease record that it stores or renews, if it does. */
+    default @Nullable RecordKey published() {
         return switch (this) {
-            case Store store -> store.record.freshness().key();
-            case Renew renew -> renew.freshness.key();
-            case Update update -> update.freshness.key();
+            case Store store -> store.record.freshness().recordKey();
+            case Renew renew -> renew.freshness.recordKey();
+            case Update update -> update.freshness.recordKey();
             default -> null;
         };
     }
@@ -72,8 +85,10 @@ public sealed interface NetDbRequest {
                 writeIfAny(replyTo, freshness.write(out.u8(2)));
             case Update(FreshnessSignature freshness, byte[] leasePart, ReturnAddress replyTo) ->
                 replyTo.write(freshness.write(out.u8(7)).blob(leasePart));
-            case Lookup(BlindedKey key, long replica, ReturnAddress replyTo) ->
-                replyTo.write(out.u8(3).bytes(key.reveal()).i64(replica)).zeros(Lookup.SIZE - out.length());
+            case Lookup(BlindedKey key, long replica, ReturnAddress replyTo, SlotSet wanted) ->
+                replyTo.write(out.u8(3).bytes(key.reveal()).i64(replica))
+                        .u8(SlotSet.ALL.without(wanted).bits())
+                        .zeros(Lookup.SIZE - out.length());
             case StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) ->
                 writeIfAny(replyTo, out.u8(4).bytes(slot.reveal()).bytes(entry.reveal()));
             case FindAlias(AliasSlot slot, ReturnAddress replyTo) ->

@@ -72,7 +72,8 @@ public final class ShortRenewals {
         var in = new WireReader(sealed, 0, length);
         long heldSecond = held.madeAt() / 1000;
         long madeAt = 1000 * (heldSecond + (short) (name - firstName - heldSecond));
-        var freshness = new FreshnessSignature(held.key(), held.version(), madeAt, in.bytes(Crypto.SIGNATURE));
+        var freshness =
+                new FreshnessSignature(held.key(), held.slot(), held.version(), madeAt, in.bytes(Crypto.SIGNATURE));
         if (in.remaining() == 0) return new NetDbRequest.Renew(freshness, null);
         Lease replyTo = in.end(new Lease(Contact.read(in), in.i64(), 0));
         if (!mayName(replyTo)) throw new Malformed("too short to ask for a reply");

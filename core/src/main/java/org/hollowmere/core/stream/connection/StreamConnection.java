@@ -6,6 +6,8 @@ import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.garlic.SessionManager;
+import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
@@ -41,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * One stream, from its first lookup to its last event. Calls from the application only change state and set the timer.
  * The listener is called from {@link #advance}, on an arriving datagram, or at the end of the event-loop iteration.
  */
-final class StreamConnection implements Occupant, SessionManager.Reader, Resolver.Answer, StreamSender.Owner {
+final class StreamConnection
+        implements Occupant, SessionManager.Reader, Resolver.Answer, StreamSender.Owner, SlotRace.Host {
     private static final long NO_VERSION = -1;
     private static final long NOT_KNOWN = Long.MAX_VALUE;
     private static final int NO_ROOM_WANTED = Integer.MAX_VALUE;
@@ -63,11 +66,17 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     private final ReceiveBuffer receiveBuffer;
     private final PathConflicts conflicts = new PathConflicts();
     private final LookupPacer lookups;
-    private final Admission.Account admission;
+
     private final Timer timer;
     private final long began;
+    private Admission.Account admission;
     private Place place;
     private @Nullable StreamSender streamSender;
+
+    /** Only until one of the peer's several routers has answered. There is no sender meanwhile. */
+    private @Nullable SlotRace race;
+
+    private Slot slot = Slot.SOLE;
     private long incarnation;
     private long version = NO_VERSION;
 
@@ -100,7 +109,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
                 accepted);
         this.receiveBuffer = new ReceiveBuffer(context.receiveBudget(), peer, () -> abort(Reason.PEER_FULL));
         this.lookups = new LookupPacer(env, context.resolver(), context.scheduler());
-        this.admission = context.admission().open(peer, accepted, this::offerRoom, () -> abort(Reason.NO_CAPACITY));
+        this.admission = openAccount(peer, accepted);
         this.timer = env.timers().timer(this::advance);
         this.began = env.now();
         this.boundAt = began;
@@ -111,7 +120,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
 
     /** Makes this the responder's end of a session that the peer opened. */
     void adopt(GarlicSession session, long peerIncarnation) {
-        streamSender = new StreamSender(env, context.scheduler(), this, session, sendBuffer, receiveBuffer, conflicts);
+        streamSender = senderFor(session);
         if (context.streamTable().isFilling()) streamSender.expectSilentEnd();
         incarnation = peerIncarnation;
         knownToListener = false;
@@ -121,6 +130,35 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     @Override
     public Address peer() {
         return peer;
+    }
+
+    @Override
+    public Slot slot() {
+        return slot;
+    }
+
+    @Override
+    public SlotSet wanted() {
+        return slot.shared() ? SlotSet.of(slot.number()) : SlotSet.ALL;
+    }
+
+    @Override
+    public StreamSender senderFor(GarlicSession session) {
+        return new StreamSender(env, context.scheduler(), this, session, sendBuffer, receiveBuffer, conflicts);
+    }
+
+    @Override
+    public SessionManager.Reader onWon(StreamSender winner, LeaseSet found) {
+        assert streamSender == null : "promise 1: fragments go to one slot";
+        race = null;
+        slot = Slot.of(found.slot().number());
+        bind(winner, found);
+        winner.onChosen();
+        // What is stuck on its way to one slot must not keep new streams from the others.
+        admission.close();
+        admission = openAccount(winner.peer(), true);
+        if (closing) admission.onLastMessage();
+        return this;
     }
 
     @Override
@@ -242,7 +280,10 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     void learn(LeaseSet found) {
         if (ended) return;
         wake();
-        if (streamSender == null) open(found);
+        if (streamSender == null && race == null && found.isOneOfSeveral()) race = new SlotRace(context, this, found);
+        if (race != null) race.learn(found);
+        else if (streamSender == null) open(found);
+        else if (found.slot().number() != slot.number()) slot = Slot.of(slot.number()); // Its lookups must name it.
         else if (found.incarnation() == incarnation) onSameIncarnation(streamSender, found);
         else onOtherIncarnation(streamSender, found);
     }
@@ -252,7 +293,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         lookups.onAnswer();
         if (streamSender == null && reason == Reason.NOT_FOUND) end(reason, NOT_KNOWN, false);
         if (streamSender != null && !ended && reason != Reason.NOT_FOUND)
-            streamSender.onLookupUnanswered(context.streamTable().leasesFound(peer, incarnation));
+            streamSender.onLookupUnanswered(context.streamTable().leasesFound(peer, slot, incarnation));
         wake();
     }
 
@@ -325,6 +366,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     }
 
     void onTunnelsChanged() {
+        if (race != null && race.onTunnelsChanged()) wake();
         if (!ended && (streamSender == null ? !sendBuffer.isEmpty() : streamSender.onTunnelsChanged())) wake();
     }
 
@@ -396,7 +438,10 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     }
 
     private int weight() {
-        return LEAST_WEIGHT + sendBuffer.weight() + (streamSender == null ? 0 : streamSender.weight());
+        return LEAST_WEIGHT
+                + sendBuffer.weight()
+                + (race == null ? 0 : race.weight())
+                + (streamSender == null ? 0 : streamSender.weight());
     }
 
     private boolean onCloves(StreamSender sender, int counter, Cloves cloves) throws Malformed {
@@ -479,15 +524,23 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
                 streamSender.stop(new End(Reason.PEER_RESTARTED, 0, 0));
                 context.sessions().forget(streamSender.session());
             }
-            streamSender =
-                    new StreamSender(env, context.scheduler(), this, session, sendBuffer, receiveBuffer, conflicts);
-            streamSender.onLookedUp(found);
-            incarnation = found.incarnation();
-            boundAt = env.now();
-            version = found.version();
+            StreamSender sender = senderFor(session);
+            sender.onLookedUp(found);
+            bind(sender, found);
         } catch (Malformed _) {
             end(Reason.BAD_ADDRESS, NOT_KNOWN, false);
         }
+    }
+
+    private void bind(StreamSender sender, LeaseSet found) {
+        streamSender = sender;
+        incarnation = found.incarnation();
+        boundAt = env.now();
+        version = found.version();
+    }
+
+    private Admission.Account openAccount(Address flowKey, boolean underWay) {
+        return context.admission().open(flowKey, underWay, this::offerRoom, () -> abort(Reason.NO_CAPACITY));
     }
 
     /** Does all that is due. It runs after every {@link #wake}, and so for each send and arrival, and at deadlines. */
@@ -506,9 +559,10 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
         offerRoom();
         // This is the orderly close too: no message is left to fail.
         if (closing && sendBuffer.isEmpty()) abort(Reason.STREAM_CLOSED);
+        if (race != null) race.advance();
         if (ended) return;
         if (streamSender != null) streamSender.advance();
-        if (streamSender == null ? !sendBuffer.isEmpty() : streamSender.wantsLookup()) {
+        if (streamSender == null ? race == null && !sendBuffer.isEmpty() : streamSender.wantsLookup()) {
             lookups.ask(peer, version, !sendBuffer.isEmpty(), streamSender != null && streamSender.owesLeases(), this);
             if (lookups.isPutOff()) context.streamTable().awaitLookup(this);
         }
@@ -549,7 +603,7 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     }
 
     private long nextTimeout() {
-        long nextTimeout = Math.min(givesUpAt(), lookups.nextTimeout());
+        long nextTimeout = Math.min(givesUpAt(), race == null ? lookups.nextTimeout() : race.nextTimeout());
         return Math.min(nextTimeout, streamSender == null ? Timers.NEVER : streamSender.nextTimeout());
     }
 
@@ -557,6 +611,8 @@ final class StreamConnection implements Occupant, SessionManager.Reader, Resolve
     private void end(Reason reason, long neverHandedOver, boolean tellPeer) {
         if (ended) return;
         ended = true;
+        if (race != null) race.stop();
+        race = null;
         List<SendBuffer.Failure> failures = sendBuffer.failAll(neverHandedOver);
         receiveBuffer.clear(env.now());
         context.streamTable().onEnded(this);

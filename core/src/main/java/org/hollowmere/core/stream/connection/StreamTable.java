@@ -8,6 +8,7 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.stream.memory.AcceptedPlaces;
@@ -24,11 +25,14 @@ final class StreamTable {
     /** Among more streams than this, abandoned ones time out quickly. */
     private static final int MANY = 1_024;
 
+    private record Router(Address address, int slot) {}
+
     private record Found(long incarnation, List<Lease> leases) {}
 
     private final LinkedHashSet<StreamConnection> open = new LinkedHashSet<>(2);
     private final LinkedHashSet<StreamConnection> lingering = new LinkedHashSet<>(2);
-    private final ExpiringMap<Address, Found> lastFound;
+    private final ExpiringMap<Router, Found> lastFound;
+    private final ExpiringMap<Address, SlotRotation> rotations;
 
     /** By peer, the open streams that want a lease set and may not ask for one yet. */
     private final Map<Address, Set<StreamConnection>> awaitingLookup = new HashMap<>(0);
@@ -43,6 +47,7 @@ final class StreamTable {
 
     StreamTable(StreamEnvironment env, StreamMemory memory) {
         Timers timers = env.timers();
+        this.rotations = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
         this.lastFound = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
         this.acceptedPlaces = new AcceptedPlaces(timers, env.random(), memory);
         this.connectedPlaces =
@@ -76,17 +81,26 @@ final class StreamTable {
     void onFound(Address peer, LeaseSet found) {
         Set<StreamConnection> waiting = awaitingLookup.remove(peer);
         if (waiting != null) waiting.forEach(stream -> stream.onFoundByAnother(found));
-        Found before = lastFound.get(peer);
-        lastFound.put(peer, new Found(found.incarnation(), found.leases()));
+        var router = new Router(peer, found.slot().number());
+        Found before = lastFound.get(router);
+        lastFound.put(router, new Found(found.incarnation(), found.leases()));
         if (before == null || before.incarnation == found.incarnation()) return;
         for (StreamConnection stream : open())
             if (stream.peer().equals(peer) && stream.hasSession()) stream.learn(found);
     }
 
     /** The leases that any stream's lookup has lately found for this incarnation of the peer. */
-    List<Lease> leasesFound(Address peer, long incarnation) {
-        Found found = lastFound.get(peer);
+    List<Lease> leasesFound(Address peer, Slot slot, long incarnation) {
+        Found found = lastFound.get(new Router(peer, slot.number()));
         return found != null && found.incarnation == incarnation ? found.leases : List.of();
+    }
+
+    /** A new one begins at the slot that a floodfill has drawn. */
+    SlotRotation rotationOf(Address peer, Slot found) {
+        SlotRotation rotation = rotations.get(peer);
+        if (rotation == null) rotation = new SlotRotation(found.number());
+        rotations.put(peer, rotation);
+        return rotation;
     }
 
     void onEnded(StreamConnection stream) {

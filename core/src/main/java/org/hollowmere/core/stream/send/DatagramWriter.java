@@ -35,6 +35,7 @@ final class DatagramWriter {
 
     private List<Integer> knownLeases = List.of();
     private int bursts;
+    private boolean asksFirst;
     private @Nullable Renewal renewal;
 
     DatagramWriter(
@@ -67,6 +68,11 @@ final class DatagramWriter {
         renewal = next;
     }
 
+    /** Until the peer answers, a request for an ACK is traced as a try of the first message. */
+    void askFirst() {
+        asksFirst = true;
+    }
+
     boolean owesRenewal() {
         return renewal != null;
     }
@@ -82,7 +88,9 @@ final class DatagramWriter {
         boolean firstOnRoute = route.handshakeAttempt != handshakeAttempt;
         route.handshakeAttempt = handshakeAttempt;
         List<Fragment> fragments = slices.stream().map(sendBuffer::fragmentOf).toList();
-        List<Long> messages = fragments.stream().map(Fragment::seq).toList();
+        List<Long> messages = asksFirst && ask != null && !session.isEstablished()
+                ? List.of(0L)
+                : fragments.stream().map(Fragment::seq).toList();
         TraceTag tag = tag(fragments.isEmpty() ? TraceTag.Purpose.ACK : TraceTag.Purpose.MESSAGE, messages);
         var datagrams = new ArrayList<Datagram>(1);
         if (firstOnRoute) {

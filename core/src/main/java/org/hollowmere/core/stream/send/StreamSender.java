@@ -111,6 +111,12 @@ public final class StreamSender implements Sender {
     /** The counter of the datagram that brought the peer's newest reply leases. */
     private int replyLeasesCounter = -1;
 
+    /** What the scheduler knows its peer by: the address, or a key for one of its slots. */
+    private Address flowKey;
+
+    /** Whether it sends a datagram without fragments in place of its first. */
+    private boolean asksFirst;
+
     private boolean receiptsAwaited = true;
     private boolean heardFromPeer;
     private boolean peerJustStarted;
@@ -131,6 +137,7 @@ public final class StreamSender implements Sender {
         this.env = env;
         this.scheduler = scheduler;
         this.owner = owner;
+        this.flowKey = owner.peer();
         this.session = session;
         this.responder = session.isEstablished();
         this.sendBuffer = sendBuffer;
@@ -150,7 +157,19 @@ public final class StreamSender implements Sender {
 
     @Override
     public Address peer() {
-        return owner.peer();
+        return flowKey;
+    }
+
+    /** For one of an address's slots. It only asks for an ACK, and sends no fragment until it {@linkplain #onChosen is chosen}. */
+    public void askFirst(Address slotKey) {
+        assert flow == null;
+        flowKey = slotKey;
+        asksFirst = true;
+        writer.askFirst();
+    }
+
+    public void onChosen() {
+        asksFirst = false;
     }
 
     /** The memory of its routes and records. Records beyond a few are in proportion to messages, and count with those. */
@@ -181,7 +200,7 @@ public final class StreamSender implements Sender {
 
     /** Fetched on first use, since a stream that only sends ACKs needs none. */
     private PeerFlow flow() {
-        if (flow == null) flow = scheduler.flowTo(owner.peer());
+        if (flow == null) flow = scheduler.flowTo(flowKey);
         return flow;
     }
 
@@ -192,6 +211,7 @@ public final class StreamSender implements Sender {
 
     @Override
     public boolean hasData() {
+        if (asksFirst && lossDetector.isAwaiting()) return false;
         return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
     }
 
@@ -465,9 +485,10 @@ public final class StreamSender implements Sender {
         if (route == null) return fragmentsStranded && isProbeDue() ? sendProbe() : onNoRoute();
         if (flow().isGone(route.lease) && refresh.request()) owner.wake();
         writer.repeatHandshakeIf(routes.prepare(route));
+
         Ack ack = pendingAcks.current(env.now());
         int room = GarlicSession.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
-        send(route, ack, sendBuffer.take(room), Need.ROOM);
+        send(route, ack, asksFirst ? List.of() : sendBuffer.take(room), Need.ROOM);
         if (hasData()) enqueue();
         owner.rearm();
         return Progress.SENT;
@@ -573,7 +594,7 @@ public final class StreamSender implements Sender {
     }
 
     private boolean isProbeDue() {
-        return probeTimer.isDue() && !initPacer.isBarred();
+        return probeTimer.isDue() && !initPacer.isBarred() && !asksFirst;
     }
 
     private Progress onNoRoute() {
@@ -614,13 +635,13 @@ public final class StreamSender implements Sender {
 
     private void send(Route route, @Nullable Ack ack, List<Slice> slices, Need hedgeNeeds) {
         writer.repeatHandshakeIf(routes.prepare(route));
-        boolean asks = end == null && (probeTimer.isDue() || !slices.isEmpty());
+        boolean asks = end == null && (probeTimer.isDue() || asksFirst || !slices.isEmpty());
         Copy copy = hedging.copyOf(slices, flow);
         Route second = secondRoute(route, copy, hedgeNeeds);
         boolean duplicated = second != null && copy == Copy.EVERYTHING;
         Ask ask = null;
         if (asks && lossDetector.timeouts() > 0) ask = Ask.AGAIN;
-        else if (duplicated || (asks && seeksRestartedPeer())) ask = Ask.TWICE;
+        else if (duplicated || (asks && !asksFirst && seeksRestartedPeer())) ask = Ask.TWICE;
         else if (asks && slices.isEmpty()) ask = Ask.ONCE;
         else if (asks && second == null && mayBePatient()) ask = Ask.LATER;
         if (ask == Ask.LATER) sendBuffer.allowDelay(Ask.LATER_MILLIS);
@@ -654,7 +675,7 @@ public final class StreamSender implements Sender {
     }
 
     private void transmit(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
-        if (!slices.isEmpty()) routes.onFragmentsSent(route);
+        if (!slices.isEmpty() || (asksFirst && end == null)) routes.onFragmentsSent(route);
         int bytes = 0;
         // Leases triple the size of a receipt. A peer that opened the stream can look them up, at no cost to our line.
         boolean withLeases = end == null && !(responder && slices.isEmpty() && scheduler.areAcksQueuing());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
@@ -76,11 +77,11 @@ class JunkTest {
         var recordStore = new LeaseRecordStore(liar.env, 2);
         Crypto.Signer owner = network.crypto.signer(liar.env.randomKey());
         byte[] ciphertext = new byte[LEASE_SET];
-        var older =
-                new LeaseRecord(FreshnessSignature.make(owner, 1, liar.now(), ciphertext, network.crypto), ciphertext);
+        var older = new LeaseRecord(
+                FreshnessSignature.make(owner, Slot.SOLE, 1, liar.now(), ciphertext, network.crypto), ciphertext);
         network.run(FreshnessSignature.GOOD_FOR_MILLIS);
-        var newer =
-                new LeaseRecord(FreshnessSignature.make(owner, 2, liar.now(), ciphertext, network.crypto), ciphertext);
+        var newer = new LeaseRecord(
+                FreshnessSignature.make(owner, Slot.SOLE, 2, liar.now(), ciphertext, network.crypto), ciphertext);
         fill(recordStore, liar, 1, LEASE_SET);
         assertThat(recordStore.put(newer)).isEqualTo(NetDbReply.Status.STORED);
         fill(recordStore, liar, 1, LEASE_SET);

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.time.NetworkTime;
@@ -72,6 +73,7 @@ class LeaseRecordStoreTest implements NetworkTime {
     }
 
     private LeaseRecord signed(long version, long madeAt, byte[] ciphertext) {
-        return new LeaseRecord(FreshnessSignature.make(owner, version, madeAt, ciphertext, env.crypto()), ciphertext);
+        return new LeaseRecord(
+                FreshnessSignature.make(owner, Slot.SOLE, version, madeAt, ciphertext, env.crypto()), ciphertext);
     }
 }

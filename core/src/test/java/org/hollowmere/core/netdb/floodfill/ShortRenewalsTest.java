@@ -9,6 +9,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.link.ZeroRttKey;
@@ -91,7 +92,7 @@ class ShortRenewalsTest {
 
     private ShortRenewals introduce() {
         byte[] envelopeKey = env.randomKey();
-        decryptor.expectShortRenewals(envelopeKey, signedAt(START).key());
+        decryptor.expectShortRenewals(envelopeKey, signedAt(START).recordKey());
         return new ShortRenewals(crypto, envelopeKey);
     }
 
@@ -105,6 +106,6 @@ class ShortRenewalsTest {
     }
 
     private FreshnessSignature signedAt(long time) {
-        return FreshnessSignature.make(signer, 1, time, ciphertext, crypto);
+        return FreshnessSignature.make(signer, Slot.SOLE, 1, time, ciphertext, crypto);
     }
 }

@@ -17,6 +17,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.LinkListener;
@@ -142,7 +143,8 @@ public final class RealMisdirection implements LinkListener, NetworkTime {
     /** Stores the longest record, and asks for it many times. */
     private void lookUp(Crypto.Signer owner, Contact gateway) throws Malformed {
         byte[] ciphertext = new byte[LeaseRecord.MAX_CIPHERTEXT];
-        var record = new LeaseRecord(FreshnessSignature.make(owner, 1, now(), ciphertext, crypto), ciphertext);
+        var record =
+                new LeaseRecord(FreshnessSignature.make(owner, Slot.SOLE, 1, now(), ciphertext, crypto), ciphertext);
         post(new NetDbRequest.Store(record, null));
         long replica = new FloodfillTable(Internet.PUBLIC).position(victim.endpoint());
         var replyTo = new ReturnAddress(new Lease(gateway, 1, 0), env.randomKey());

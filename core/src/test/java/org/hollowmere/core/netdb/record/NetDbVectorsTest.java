@@ -13,6 +13,8 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.floodfill.RequestDecryptor;
 import org.hollowmere.core.tunnel.cell.Lease;
@@ -48,6 +50,7 @@ class NetDbVectorsTest {
         inTransit(record);
         shortRenewals(record.freshness());
         replicaFrames(record.freshness());
+        slots(record);
         vectors.assertPublished();
     }
 
@@ -78,7 +81,8 @@ class NetDbVectorsTest {
         vectors.willDraw("lease part salt", DailyKeys.SALT);
         byte[] ciphertext = keys.encrypt(env, keyPart, leaseSet);
         Crypto.Signer signer = crypto.blindedSigner(destination.reveal(), keys.blindingFactor());
-        var record = new LeaseRecord(FreshnessSignature.make(signer, version, now, ciphertext, crypto), ciphertext);
+        var record = new LeaseRecord(
+                FreshnessSignature.make(signer, Slot.SOLE, version, now, ciphertext, crypto), ciphertext);
         vectors.hex("freshness signature", record.freshness()::write);
         LeaseRecord read = LeaseRecord.read(new WireReader(vectors.hex("record", record::write)));
         assertThat(read.isAuthentic(crypto)).isTrue();
@@ -121,6 +125,17 @@ class NetDbVectorsTest {
                 .isTrue();
     }
 
+    private void slots(LeaseRecord sole) throws Malformed {
+        vectors.section(
+                "The same ciphertext in slot 2, a lookup that wants only that, and a reply that knows of slot 5 too.");
+        Crypto.Signer signer = crypto.blindedSigner(destination.reveal(), vectors.listed("blinding factor"));
+        FreshnessSignature freshness =
+                FreshnessSignature.make(signer, Slot.of(2), sole.freshness().version(), now, sole.ciphertext(), crypto);
+        vectors.hex("freshness signature of slot", freshness::write);
+        request("lookup of slot", new NetDbRequest.Lookup(freshness.key(), position, replyTo, SlotSet.of(2)));
+        reply("reply with slots", new NetDbReply.Found(new LeaseRecord(freshness, sole.ciphertext()), SlotSet.of(5)));
+    }
+
     private void aliases() throws Malformed {
         vectors.section(
                 "An alias of the destination. The name is arbitrary here, and not the hash of a SAM destination.");
@@ -155,7 +170,7 @@ class NetDbVectorsTest {
         var in = new WireReader(vectors.hex("short renewal", renewals.seal(crypto, freshness, lease)));
         ReturnAddress derived = renewals.returnAddress(crypto, new Lease(lease.gateway(), lease.id(), 0), now);
         vectors.hex("short renewal reply key", derived.key());
-        var held = new FreshnessSignature(freshness.key(), freshness.version(), now - 16_000, new byte[0]);
+        var held = new FreshnessSignature(freshness.key(), Slot.SOLE, freshness.version(), now - 16_000, new byte[0]);
         assertSameFields(renewals.open(crypto, in.i64(), in.rest(), held), new NetDbRequest.Renew(freshness, derived));
     }
 

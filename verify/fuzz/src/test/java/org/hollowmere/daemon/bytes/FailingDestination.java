@@ -2,6 +2,7 @@ package org.hollowmere.daemon.bytes;
 
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.LookupClient;
 import org.hollowmere.core.netdb.record.Alias;
@@ -50,6 +51,9 @@ final class FailingDestination implements Destination, Aliases {
     public boolean lacksSafeRoute() {
         return false;
     }
+
+    @Override
+    public void takeSlot(Slot slot) {}
 
     @Override
     public Aliases aliases() {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.floodfill.AliasStore;
@@ -53,7 +54,8 @@ public final class RecordTarget implements Target {
                 new DailyKeys(key, key)
                         .decrypt(
                                 crypto,
-                                new LeaseRecord(new FreshnessSignature(new BlindedKey(key), 0, 0, key), ciphertext));
+                                new LeaseRecord(
+                                        new FreshnessSignature(new BlindedKey(key), Slot.SOLE, 0, 0, key), ciphertext));
             }
             default -> {
                 var reassembly = new Reassembly(clock.timers);

@@ -1,0 +1,269 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.netdb.record.FreshnessSignature;
+import org.hollowmere.core.netdb.record.LeaseRecord;
+import org.hollowmere.core.netdb.record.Replication;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Resolver;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Bytes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Several routers serve one address. */
+final class SlotsTest {
+    private static final long CONFIRMED_WITHIN_MILLIS = 5_000;
+
+    private VirtualNetwork network;
+    private Seed keys;
+    private App sender;
+    private final Map<Integer, Machine> machines = new TreeMap<>();
+    private final Map<Integer, App> slots = new TreeMap<>();
+    private final List<App> everServed = new ArrayList<>();
+    private int sent;
+
+    enum Fault {
+        CUT_OFF,
+        RESTART_WITHOUT_THE_ADDRESS,
+        CLOSE
+    }
+
+    @BeforeEach
+    void start() {
+        start(12);
+    }
+
+    @AfterEach
+    void nothingArrivedTwice() {
+        assertThat(everServed.stream().flatMap(app -> app.received.stream()).map(data -> Bytes.i64(data, 0)))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aBurstFromOneNewSenderSpreadsEvenlyOverSlotsThatAreNotContiguous() throws Refused {
+        serve(1, 4, 7);
+        confirm(30);
+        assertThat(slots.values())
+                .allSatisfy(app -> assertThat(app.received.size()).isBetween(7, 13));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyStreamThatIsOpenedAfterASlotDiesIsConfirmedInTime(Fault fault) throws Refused {
+        serve(0, 1);
+        List<Stream> before = confirm(6);
+        App newcomer = network.relays.get(9).hostUnpublished();
+        switch (fault) {
+            case CUT_OFF -> cutOff(0);
+            case RESTART_WITHOUT_THE_ADDRESS -> machine(0).restart();
+            case CLOSE -> app(0).destination().close();
+        }
+        List<Stream> doomed =
+                before.stream().filter(stream -> stream.slot().number() == 0).toList();
+        for (Stream stream : doomed) stream.send(next());
+
+        for (long end = network.now() + 61_000; network.now() < end; network.run(700)) {
+            confirm(3);
+            App other = sender;
+            sender = newcomer;
+            newcomer = other;
+        }
+        assertThat(doomed).isNotEmpty().hasSize(sender.failures.size() + newcomer.failures.size());
+    }
+
+    @Test
+    void theOneLiveSlotOfEightIsFoundInTime() throws Refused {
+        serve(0, 1, 2, 3, 4, 5, 6, 7);
+        confirm(8);
+        for (int slot = 0; slot < 7; slot++) cutOff(slot);
+        confirm(8);
+    }
+
+    @Test
+    void aSenderThatHasCachedALoneSlotFindsItsSuccessor() throws Refused {
+        serve(0);
+        confirm(1);
+        serve(5);
+        cutOff(0);
+        assertThat(confirm(2)).allMatch(stream -> stream.slot().number() == 5);
+    }
+
+    @Test
+    void aRestartEndsOnlyTheStreamsOfItsOwnSlot() throws Refused {
+        serve(0, 1);
+        List<Stream> streams = confirm(4);
+        machine(1).restart();
+        serve(1);
+        for (Stream stream : streams) stream.send(next());
+        network.runUntil(() -> sender.deliveredAt.size() + sender.failures.size() == 8);
+        assertThat(sender.failureReasons).containsExactly(Reason.PEER_RESTARTED, Reason.PEER_RESTARTED);
+        assertThat(app(1).received).isEmpty();
+        assertThat(app(0).received).hasSize(4);
+    }
+
+    @Test
+    void whenNoSlotAnswersTheMessageIsCertainlyNotDelivered() throws Refused {
+        serve(0, 1);
+        cutOff(0);
+        cutOff(1);
+        sender.connect(app(0)).send(next());
+        network.run(Stream.OUTCOME_WITHIN_MILLIS);
+        assertThat(sender.failures).containsExactly(Outcome.NOT_DELIVERED);
+    }
+
+    @Test
+    void aSlowSlotThatAnswersAfterAnotherGetsNoData() throws Refused {
+        serve(0, 1);
+        confirm(2);
+        network.uplinkDelays.put(machine(0).endpoint, 1_500);
+        confirm(4);
+        network.run(10_000);
+        assertThat(app(0).received).hasSize(1);
+        assertThat(app(0).destination().status().streams()).isOne();
+    }
+
+    @Test
+    void onlyRoutersInOneSlotRaiseTheAlarm() {
+        serve(0, 1);
+        App sole = network.relays.get(9).host(keys);
+        network.runUntil(() -> isDuplicated(sole) && isDuplicated(app(0)));
+        network.run(30_000);
+        assertThat(isDuplicated(app(1))).isFalse();
+    }
+
+    @Test
+    void aRouterThatNamesNoSlotSharesTheAddressAsSlotZero() throws Refused {
+        App sole = network.relays.get(9).host(keys);
+        serve(3);
+        confirm(6);
+        assertThat(sole.received).hasSize(3);
+    }
+
+    @Test
+    void floodfillsCannotPassOneSlotsRecordOffAsAnothers() {
+        serve(2);
+        for (Machine floodfill : network.floodfills.subList(1, 12)) {
+            floodfill.lie = held -> {
+                FreshnessSignature real = held.freshness();
+                return new LeaseRecord(
+                        new FreshnessSignature(real.key(), Slot.of(6), real.version(), real.madeAt(), real.signature()),
+                        held.ciphertext());
+            };
+        }
+        var found = new ArrayList<Integer>();
+        var answers = new ArrayList<Object>();
+        sender.destination().resolve(keys.address(network.crypto), Resolver.UNCACHED, new Resolver.Answer() {
+            @Override
+            public void onFound(LeaseSet leaseSet) {
+                found.addAll(leaseSet.slots().numbers());
+                answers.add(leaseSet);
+            }
+
+            @Override
+            public void onFailed(Reason reason) {
+                answers.add(reason);
+            }
+        });
+        network.runUntil(() -> !answers.isEmpty());
+        assertThat(found).doesNotContain(6);
+    }
+
+    @Test
+    @Tag("slow")
+    void cacheNodesServeEverySlotOfAPopularAddress() throws Refused {
+        start(50);
+        serve(0, 3, 6);
+        var seen = new ArrayList<LeaseSet>();
+        for (int lookup = 0; lookup < 300; lookup++) {
+            App reader = lookup < 6 ? network.relays.get(8 + lookup).hostUnpublished() : everServed.get(3 + lookup % 6);
+            if (lookup < 6) everServed.add(reader);
+            reader.destination().resolve(keys.address(network.crypto), Resolver.UNCACHED, new Resolver.Answer() {
+                @Override
+                public void onFound(LeaseSet leaseSet) {
+                    seen.add(leaseSet);
+                }
+
+                @Override
+                public void onFailed(Reason reason) {}
+            });
+            network.run(50);
+        }
+        assertThat(seen.subList(200, seen.size()))
+                .extracting(found -> found.slot().number())
+                .contains(0, 3, 6);
+        assertThat(network.floodfills.stream()
+                        .filter(machine -> machine.router().status().storedRecords() >= 3))
+                .hasSizeGreaterThan(2 * Replication.REPLICAS);
+        cutOff(3);
+        confirm(6);
+    }
+
+    private void start(int floodfills) {
+        network = new VirtualNetwork(floodfills, 14);
+        keys = Seed.generate(network.random);
+        sender = network.relays.get(8).hostUnpublished();
+    }
+
+    private void serve(int... numbers) {
+        for (int number : numbers) {
+            Machine machine = machines.computeIfAbsent(number, _ -> {
+                Machine server = network.join(network.bootstrap());
+                server.becomeHiddenServer();
+                return server;
+            });
+            slots.put(number, machine.host(keys, Slot.of(number)));
+            everServed.add(app(number));
+        }
+    }
+
+    /** Opens so many streams at once, and waits for the receipt of a message on each. */
+    private List<Stream> confirm(int count) throws Refused {
+        long start = network.now();
+        int awaited = sender.deliveredAt.size() + count;
+        var streams = new ArrayList<Stream>();
+        while (streams.size() < count) {
+            streams.add(sender.destination().connect(keys.address(network.crypto)));
+            streams.getLast().send(next());
+        }
+        network.runUntil(() -> sender.deliveredAt.size() >= awaited);
+        assertThat(network.now() - start).isLessThan(CONFIRMED_WITHIN_MILLIS);
+        return streams;
+    }
+
+    private Message next() {
+        return new Message(Bytes.of(sent++));
+    }
+
+    private void cutOff(int slot) {
+        network.cutOff.add(machine(slot).endpoint);
+    }
+
+    private Machine machine(int slot) {
+        return Objects.requireNonNull(machines.get(slot));
+    }
+
+    private App app(int slot) {
+        return Objects.requireNonNull(slots.get(slot));
+    }
+
+    private static boolean isDuplicated(App app) {
+        return app.destination().status().duplicated();
+    }
+}
