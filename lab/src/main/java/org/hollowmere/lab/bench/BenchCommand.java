@@ -101,6 +101,7 @@ public final class BenchCommand implements Callable<Integer> {
             throw usage("Only sim takes traffic.sam; bench uses the application socket");
         if (plan.scenario().network().lines().stream().anyMatch(Line::sleeps))
             throw usage("Only sim takes the role sleeper, since bench runs no mail hosts");
+        if (plan.scenario().traffic().hotSlots() > 1) throw usage("Only sim takes traffic.hot_slots");
         Files.createDirectories(out);
         return many == null ? runAlone(plan) : runShare(plan, many);
     }

@@ -61,8 +61,8 @@ final class DeliveryCheck {
         if (fate.position != fate.handedSeq) return "arrived out of order, after " + fate.position + " others";
         if (fate.acceptedAt == NEVER || fate.handedAt <= fate.acceptedAt + LIMIT_MS) return null;
         // A frozen driver reads late what its router may have written in time.
-        int receiver = timeline.hostOf(conversation.target());
-        boolean readLate = timeline.wasMachinePaused(receiver, fate.handedAt - AT_ONCE_MS, fate.handedAt);
+        boolean readLate = timeline.hostsOfAddress(conversation.target()).stream()
+                .anyMatch(receiver -> timeline.wasMachinePaused(receiver, fate.handedAt - AT_ONCE_MS, fate.handedAt));
         return readLate ? null : "was handed over after its 60 s were up";
     }
 

@@ -25,7 +25,7 @@ final class LinkageCheck {
         Table leaks = network.of(Kind.LEAKED);
         for (int row = 0; row < leaks.size(); row++) {
             int destination = leaks.getInt(row, Kind.LEAKED.column("destination"));
-            if (timeline.hostOf(destination) == leaks.who(row)) continue;
+            if (timeline.hostsOfAddress(destination).contains(leaks.who(row))) continue;
             Kind.Place place = Kind.Place.values()[leaks.getInt(row, Kind.LEAKED.column("place"))];
             String story = "At %s, the %s of router %d held the key of destination %d, which is not one of its own."
                     .formatted(at(leaks.time(row)), Kind.code(place), leaks.who(row), destination);

@@ -2,7 +2,9 @@ package org.hollowmere.lab.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.Kind;
@@ -15,6 +17,9 @@ public final class Timeline {
     private static final long YOUNG_MS = 45_000;
     private static final long EXCUSED_BEFORE_MS = 45_000;
     private static final long EXCUSED_AFTER_MS = 60_000;
+
+    /** A new stream to an address with a live slot is confirmed within this time. */
+    private static final long FAILOVER_MS = 5_000;
 
     private enum Trouble {
         DOWN,
@@ -38,6 +43,7 @@ public final class Timeline {
     private final List<List<Spell>> spells = new ArrayList<>();
     private final Table kills;
     private final int[] hosts;
+    private final Map<Integer, List<Integer>> hostsOfSlots = new HashMap<>();
     private final int[] upBySecond;
     private final long end;
 
@@ -57,6 +63,13 @@ public final class Timeline {
             hosts[destinations.who(row)] = destinations.getInt(row, host);
         }
 
+        Table slots = network.of(Kind.SLOT);
+        for (int row = 0; row < slots.size(); row++) {
+            List<Integer> group =
+                    hostsOfSlots.computeIfAbsent(slots.getInt(row, Kind.SLOT.column("first")), _ -> new ArrayList<>());
+            group.add(hosts[slots.who(row)]);
+            hostsOfSlots.put(slots.who(row), group);
+        }
         upBySecond = new int[(int) (end / 1000) + 1];
         Arrays.parallelSetAll(upBySecond, this::countUp);
     }
@@ -75,6 +88,25 @@ public final class Timeline {
 
     public int hostOf(int destination) {
         return hosts[destination];
+    }
+
+    /** The routers that serve the destination's address: its own, and those of any other slots. */
+    public List<Integer> hostsOfAddress(int destination) {
+        return hostsOfSlots.getOrDefault(destination, List.of(hosts[destination]));
+    }
+
+    /**
+     * {@link #excuses} for the receiving end. An address with slots is excused only if all of them have lately had trouble, or if the message's
+     * stream may have been open on one when its trouble began.
+     */
+    public boolean excusesTarget(Transcript conversation, Fate fate) {
+        List<Integer> routers = hostsOfAddress(conversation.target());
+        long t = fate.scheduledAt;
+        if (routers.size() == 1) return excuses(routers.getFirst(), t);
+        if (routers.stream().allMatch(router -> any(router, t - EXCUSED_BEFORE_MS, t, _ -> true))) return true;
+        long openedAt = conversation.streamOpenedAt(fate);
+        long until = Math.min(fate.deliveredAt, t + FAILOVER_MS);
+        return routers.stream().anyMatch(router -> any(router, openedAt, until, spell -> spell.from >= openedAt));
     }
 
     /** The rule of scenarios/FORMAT.md, for one end of a message that was scheduled at {@code t}. */

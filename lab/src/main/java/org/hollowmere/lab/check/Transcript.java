@@ -43,6 +43,14 @@ public record Transcript(int number, int sender, int target, List<Fate> messages
         return target == HistoryWriter.NOBODY;
     }
 
+    /** When the stream was opened that took this message, or on which it waited in vain. */
+    long streamOpenedAt(Fate fate) {
+        for (Fate earlier : messages.subList(0, fate.number + 1).reversed()) {
+            if (earlier.wasAccepted() && earlier.seq == 0) return earlier.scheduledAt;
+        }
+        return fate.scheduledAt;
+    }
+
     private void readRequests(Events part) {
         Table scheduled = part.of(Kind.SCHEDULED);
         read(scheduled, (fate, row) -> {

@@ -90,6 +90,8 @@ public final class FaultScheduler {
                     reachable);
             for (int i = 0; i < router.destinations(); i++) {
                 history.destination(router.firstDestination() + i, router.index(), router.hot() && i == 0);
+                List<Integer> slots = plan.slotsOf(router.firstDestination() + i);
+                if (slots.size() > 1) history.slot(router.firstDestination() + i, slots.getFirst());
             }
         }
     }

@@ -170,7 +170,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
 
     @Override
     public void onResolved(Address address, LeaseSet leaseSet, long requestedAt, boolean cached) {
-        int target = names.destination(address);
+        int target = names.destinationIn(address, leaseSet.slot());
         if (target == NOBODY) return;
         long firstExpiry = Long.MAX_VALUE;
         for (Lease lease : leaseSet.leases()) firstExpiry = Math.min(firstExpiry, lease.expiresAt() - time.unixZero());

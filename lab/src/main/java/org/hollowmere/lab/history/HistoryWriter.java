@@ -29,6 +29,11 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.ROUTER, router, 0, region, line, bit(floodfill), subnet, bit(reachable));
     }
 
+    /** The destination serves the same address as {@code first}, which has its slot 0. */
+    public void slot(int destination, int first) {
+        add(Kind.SLOT, destination, 0, first);
+    }
+
     /** Once for every destination of the run. */
     public void destination(int destination, int router, boolean hot) {
         add(Kind.DESTINATION, destination, 0, router, bit(hot));

@@ -97,7 +97,8 @@ public enum Kind {
     LATENESS(Subject.HOST, number("sends"), number("total_ms"), number("worst_ms"), number("busy_percent")),
 
     CALL_BEGAN(Subject.DESTINATION, flag("first")),
-    MAIL_FETCHED(Subject.DESTINATION);
+    MAIL_FETCHED(Subject.DESTINATION),
+    SLOT(Subject.DESTINATION, number("first"));
 
     /** The columns that every row starts with. */
     public static final int WHO = 0;

@@ -104,7 +104,7 @@ public final class Recorder implements Instruments {
 
     @Override
     public OfDestination destination(Address address) {
-        int destination = names.destination(address);
+        int destination = names.destinationOn(address, router);
         if (destination == HistoryWriter.NOBODY) return new OfDestination() {};
         return new DestinationRecorder(
                 destination, history, names, time, () -> datagrams++, meter, conduct.destination(address), tracing);

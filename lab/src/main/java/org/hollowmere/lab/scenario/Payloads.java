@@ -1,12 +1,15 @@
 package org.hollowmere.lab.scenario;
 
+import java.util.function.IntUnaryOperator;
 import org.hollowmere.core.wire.Bytes;
 
 /**
  * The bytes of messages. Each begins with its conversation and index, and the rest follows from those, its size, its
  * two ends and the seed, so a receiver can check every byte without contacting the sender.
+ *
+ * @param addressOf gives the same number for all the destinations that share an address
  */
-public record Payloads(long seed) {
+public record Payloads(long seed, IntUnaryOperator addressOf) {
     /** A smaller size in a scenario is raised to this, the label and four bytes that check it. */
     static final int MIN_SIZE = 16;
 
@@ -47,7 +50,8 @@ public record Payloads(long seed) {
     }
 
     private long start(byte[] bytes, int from, int to) {
-        long ends = SeededRandom.mix(SeededRandom.mix(seed) + ((long) from << 32) + to);
+        long ends = SeededRandom.mix(
+                SeededRandom.mix(seed) + ((long) addressOf.applyAsInt(from) << 32) + addressOf.applyAsInt(to));
         return SeededRandom.mix(
                 SeededRandom.mix(ends + conversationOf(bytes)) + ((long) indexOf(bytes) << 32) + bytes.length);
     }

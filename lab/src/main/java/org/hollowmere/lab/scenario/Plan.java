@@ -2,9 +2,13 @@ package org.hollowmere.lab.scenario;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.lab.scenario.Scenario.Event;
 import org.hollowmere.lab.scenario.Scenario.Who;
@@ -22,6 +26,10 @@ public final class Plan {
     private final List<PlannedRouter> routers;
     private final List<Fault> faults;
     private final int[] hosts;
+
+    /** For a destination that shares its address: all those that do, by slot. */
+    private final Map<Integer, List<Integer>> slots = new HashMap<>();
+
     private final Presence presence;
     private final Load load;
     private final Probes probes;
@@ -36,6 +44,12 @@ public final class Plan {
         this.hosts = routers.stream()
                 .flatMapToInt(router -> IntStream.generate(router::index).limit(router.destinations()))
                 .toArray();
+        routers.stream()
+                .filter(PlannedRouter::hot)
+                .map(PlannedRouter::firstDestination)
+                .gather(Gatherers.windowFixed(scenario.traffic().hotSlots()))
+                .filter(group -> group.size() > 1)
+                .forEach(group -> group.forEach(destination -> slots.put(destination, group)));
         this.presence = new Presence(routers.size(), faults);
         this.load = new Load(scenario, routers, faults, presence, new Popularity(scenario, routers, hosts, presence));
         this.mailHosts = new MailHosts(routers.subList(0, scenario.routers()));
@@ -82,8 +96,17 @@ public final class Plan {
         return mailHosts.of(destination);
     }
 
+    /** The destinations that serve the same address as this one, by slot. */
+    public List<Integer> slotsOf(int destination) {
+        return slots.getOrDefault(destination, List.of(destination));
+    }
+
+    public Slot slotOf(int destination) {
+        return slots.containsKey(destination) ? Slot.of(slotsOf(destination).indexOf(destination)) : Slot.SOLE;
+    }
+
     public Seed destinationKeys(int destination) {
-        return seededRandom.keys("destination", destination);
+        return seededRandom.keys("destination", slotsOf(destination).getFirst());
     }
 
     /** The keys of the address that a conversation is sent to, even if nobody hosts it. */
@@ -164,6 +187,6 @@ public final class Plan {
     }
 
     public Payloads payloads() {
-        return new Payloads(scenario.seed());
+        return new Payloads(scenario.seed(), destination -> slotsOf(destination).getFirst());
     }
 }

@@ -50,6 +50,7 @@ public record Scenario(
             double gapMillis,
             double zipf,
             int hotDestinations,
+            int hotSlots,
             double hotShare,
             double deadShare,
             boolean sam,

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.lab.scenario.Scenario.Network;
 import org.hollowmere.lab.scenario.Scenario.Region;
@@ -137,6 +138,7 @@ public final class ScenarioReader {
                 1000 * in.number("gap_s", 0, 1e6),
                 in.number("zipf", 0, 10),
                 in.whole("hot_destinations", 0, routers),
+                in.has("hot_slots") ? in.whole("hot_slots", 1, Slot.COUNT) : 1,
                 in.share("hot_share"),
                 in.number("dead_share", 0, 1000, 0),
                 in.has("sam") && in.flag("sam"),

@@ -161,6 +161,8 @@ final class Application {
                         world.plan().destinationKeys(number), planned.line().published(), this);
                 if (usesSam() && polls == null)
                     destination.aliases().publish(I2pKeys.aliasOf(destination.address()), () -> {});
+                if (world.plan().slotOf(number).shared())
+                    destination.takeSlot(world.plan().slotOf(number));
             } catch (Refused e) {
                 throw new IllegalStateException("a destination within the tunnel limit was refused", e);
             }

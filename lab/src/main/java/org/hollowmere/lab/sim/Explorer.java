@@ -26,14 +26,14 @@ import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenario;
 
 /** The fault search: many small random runs side by side, each checked against every promise. */
-record Explorer(boolean standInCrypto, boolean unlisted) {
+record Explorer(boolean standInCrypto, boolean unlisted, boolean slots) {
     private static final long PROGRESS_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A restart that takes longer keeps its promise, but shows where the next failure will come from. */
     private static final long NEAR_MISS_MILLIS = 30_000;
 
     Explorer(boolean standInCrypto) {
-        this(standInCrypto, false);
+        this(standInCrypto, false, false);
     }
 
     /**
@@ -104,13 +104,14 @@ record Explorer(boolean standInCrypto, boolean unlisted) {
     /** @param redrawn which of the seed's redrawn plans, from 1; or 0 for the plan that it kept */
     String replay(long seed, int redrawn) {
         return "./hollowmere sim --explore --seed " + seed + (redrawn == 0 ? "" : " --redrawn " + redrawn)
-                + (unlisted ? " --unlisted" : "") + (standInCrypto ? "" : " --crypto real") + " --out out/explore-"
+                + (unlisted ? " --unlisted" : "") + (slots ? " --slots" : "") + (standInCrypto ? "" : " --crypto real")
+                + " --out out/explore-"
                 + seed;
     }
 
     private List<Result> runAllDrawn(long seed) throws IOException, InterruptedException {
         var results = new ArrayList<Result>();
-        for (Scenario scenario : RandomScenario.drawUntilInScope(seed)) results.add(run(scenario));
+        for (Scenario scenario : RandomScenario.drawUntilInScope(seed, slots)) results.add(run(scenario));
         return results;
     }
 

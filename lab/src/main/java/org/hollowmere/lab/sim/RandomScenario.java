@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenario;
@@ -27,9 +28,11 @@ final class RandomScenario {
 
     private final long seed;
     private final RandomGenerator random;
+    private final boolean slots;
     private int routers;
 
-    private RandomScenario(long seed) {
+    private RandomScenario(long seed, boolean slots) {
+        this.slots = slots;
         this.seed = seed;
         this.random = new SeededRandom(seed).stream("explore");
     }
@@ -40,8 +43,12 @@ final class RandomScenario {
 
     /** All but the last leave too few relays for {@link PromiseScope}. */
     static List<Scenario> drawUntilInScope(long seed) {
+        return drawUntilInScope(seed, false);
+    }
+
+    static List<Scenario> drawUntilInScope(long seed, boolean slots) {
         try {
-            var draws = new RandomScenario(seed);
+            var draws = new RandomScenario(seed, slots);
             var scenarios = new ArrayList<Scenario>();
             do {
                 scenarios.add(ScenarioReader.parse(draws.file().toString(), Map.of()));
@@ -89,6 +96,7 @@ final class RandomScenario {
         if (outage) outage(events, file.get("floodfill_share").asDouble(), duration);
         for (int left = outage ? random.nextInt(3) : random.nextInt(1, 7); left > 0; left--)
             event(events.addObject(), duration);
+        if (slots) slots(file, duration);
         if (new SeededRandom(seed).stream("full relays").nextInt(FULL_RELAYS_ONE_IN) == 0) fullRelays(file);
         return file;
     }
@@ -118,6 +126,20 @@ final class RandomScenario {
                 .put("up_kbit", oneOf(50, 100, 200));
         pick(events.addObject().put("at_s", random.nextInt(40)).put("kind", "betray"), 0.15)
                 .put("how", "flood_builds");
+    }
+
+    /** Several routers serve the one hot address, and suffer further faults, one or a few at a time. */
+    private void slots(ObjectNode file, int duration) {
+        int count = oneOf(2, 2, 3, Slot.COUNT);
+        file.withObjectProperty("traffic")
+                .put("hot_destinations", count)
+                .put("hot_slots", count)
+                .put("hot_share", 0.7);
+        for (int left = random.nextInt(1, 4); left > 0; left--) {
+            ObjectNode event = file.withArrayProperty("events").addObject();
+            event(event, duration, oneOf("kill", "pause", "partition", "degrade"));
+            event.put("who", "hot_hosts").put("count", random.nextInt(1, count)).remove("share");
+        }
     }
 
     /** Half of the routers die for good, or all floodfills, or both. Then one of the rest restarts. */
@@ -175,7 +197,13 @@ final class RandomScenario {
     }
 
     private void event(ObjectNode event, int duration) {
-        String kind = oneOf("kill", "kill", "kill", "pause", "partition", "degrade", "skew", "betray", "surge");
+        event(
+                event,
+                duration,
+                oneOf("kill", "kill", "kill", "pause", "partition", "degrade", "skew", "betray", "surge"));
+    }
+
+    private void event(ObjectNode event, int duration, String kind) {
         event.put("at_s", random.nextInt(duration * 1000) / 1000.0).put("kind", kind);
         switch (kind) {
             case "kill" -> {

@@ -194,6 +194,8 @@ final class Sender {
         Outgoing out = sentOn(stream);
         int message = settle(out, seq);
         if (out.talk.isProbe()) {
+            // Promise 4 is owed by the slot that has restarted, whatever the others answer.
+            if (!stream.slot().equals(world.plan().slotOf(out.talk.conversation.to()))) return;
             out.talk.reached = true;
             shardContext.history.probed(clock.forHistory(), out.talk.conversation.to());
         } else {

@@ -94,6 +94,14 @@ public final class SimCommand implements Callable<Integer> {
             description = "With --explore: the routers behind NAT are unlisted, as a router with no options is.")
     private boolean unlisted;
 
+    // Searches with an address that several routers serve. Off because recorded seeds name networks without one. Turn
+    // it
+    // on, in a second search, after a change to lookups or to how streams open. See journal/decisions/slots.md.
+    @Option(
+            names = "--slots",
+            description = "With --explore: two to eight routers serve the hot address, and fail in turn.")
+    private boolean slots;
+
     // Finds long waits and failures that need no fault: 33 of 96 seeds failed at first. Off because it draws larger
     // networks, and no faults. Turn it on after a change to links or congestion control. See
     // journal/measurements/calm-search.md.
@@ -131,6 +139,7 @@ public final class SimCommand implements Callable<Integer> {
         }
         if (changing && !calm) throw usage("--changing goes with --calm");
         if (unlisted && (calm || !explore)) throw usage("--unlisted goes with --explore, and not with --calm");
+        if (slots && (calm || !explore)) throw usage("--slots goes with --explore, and not with --calm");
         if (explore) return explore();
         if (calm) throw usage("--calm goes with --explore");
         if (file != null && seeds != null) return sweep(options.read(file), seeds);
@@ -166,9 +175,9 @@ public final class SimCommand implements Callable<Integer> {
         long seed = options.seed().orElse(1);
         int count = seeds == null ? DEFAULT_SEEDS : seeds;
         if (calm) return exploreCalm(seed, count);
-        var explorer = new Explorer(isStandIn(true), unlisted);
+        var explorer = new Explorer(isStandIn(true), unlisted, slots);
         if (out != null) {
-            List<Scenario> drawn = RandomScenario.drawUntilInScope(seed);
+            List<Scenario> drawn = RandomScenario.drawUntilInScope(seed, slots);
             if (redrawn < 0 || redrawn >= drawn.size()) throw usage("This seed has no such --redrawn plan");
             Scenario scenario = redrawn == 0 ? drawn.getLast() : drawn.get(redrawn - 1);
             return replayExplored(scenario, out, explorer.replay(seed, redrawn));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.hollowmere.lab.scenario.Conversation.Kind;
 import org.junit.jupiter.api.Tag;
@@ -132,7 +133,7 @@ class PlanTest {
 
     @Test
     void aPayloadIsIntactOnlyWholeAndBetweenItsOwnEnds() {
-        var payloads = new Payloads(1);
+        var payloads = new Payloads(1, IntUnaryOperator.identity());
         byte[] bytes = payloads.make(new Conversation(77, Kind.MEASURED, 1, 2, new long[2], new int[] {64, 101}), 1);
         assertThat(payloads.isIntact(bytes, 1, 2)).isTrue();
         assertThat(Payloads.conversationOf(bytes)).isEqualTo(77);
