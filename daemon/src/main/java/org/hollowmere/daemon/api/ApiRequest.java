@@ -7,6 +7,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.Map;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Malformed;
@@ -32,6 +33,13 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
     boolean flag(String name, boolean otherwise) throws Rejection {
         if (fields.getOrDefault(name, otherwise) instanceof Boolean flag) return flag;
         throw expected(name, "true or false");
+    }
+
+    Slot slot() throws Rejection {
+        if (!has("slot")) return Slot.SOLE;
+        if (fields.get("slot") instanceof Long number && number >= 0 && number < Slot.COUNT)
+            return Slot.of(number.intValue());
+        throw expected("slot", "a whole number from 0 to " + (Slot.COUNT - 1));
     }
 
     /** The stream label exactly as the application wrote it, so that it can be echoed unchanged. */

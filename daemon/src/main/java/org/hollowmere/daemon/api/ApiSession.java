@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Reason;
@@ -139,6 +140,15 @@ final class ApiSession {
             throw Rejection.badRequest("A mailbox needs a name, and must publish.");
         }
 
+        Slot slot = request.slot();
+        if (slot.shared() && mailbox) {
+            throw Rejection.badRequest(
+                    "A mailbox cannot have a slot, since one router must see all its mail to store each message once."
+                            + " To outlive this router, give it \"hosts\".");
+        }
+        if (slot.shared() && (name == null || !publish)) {
+            throw Rejection.badRequest("A destination with a slot needs a name, and must publish.");
+        }
         Placement placement = placement(request, mailbox);
         if (sleep().isEnabled() && (mailbox ? request.flag("one_copy", false) : publish)) throw Rejection.sleeps();
 
@@ -146,11 +156,11 @@ final class ApiSession {
                 request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
-            bindDirect(attempt, Seed.generate(new SecureRandom()), publish);
+            bindDirect(attempt, Seed.generate(new SecureRandom()), publish, slot);
         } else if (mailbox) {
             openMailbox(name, placement, attempt, credit);
         } else {
-            withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish));
+            withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish, slot));
         }
     }
 
@@ -160,7 +170,8 @@ final class ApiSession {
         if (sleep().isEnabled()) throw Rejection.sleeps();
         Service service;
         try {
-            service = Service.parse(request.text("name"), request.text("target"));
+            service =
+                    Service.parse(request.text("name"), request.text("target")).inSlot(request.slot());
         } catch (Problem e) {
             throw Rejection.badRequest(e.what() + " " + e.hint());
         }
@@ -211,11 +222,12 @@ final class ApiSession {
         return services.directory().destinationKeys(name);
     }
 
-    private void bindDirect(PendingOpen attempt, Seed keys, boolean publish) {
+    private void bindDirect(PendingOpen attempt, Seed keys, boolean publish, Slot slot) {
         if (attempt.isAnswered()) return;
         try {
             if (services.loop().destinations().isOpen(keys)) attempt.fail(Rejection.taken());
             else binding = new DirectBinding(services.loop(), keys, publish, attempt, labelledStreams, outputQueue);
+            if (binding != null && slot.shared()) binding.destination().takeSlot(slot);
         } catch (Refused e) {
             attempt.fail(Rejection.of(e.reason()));
         }

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.api;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -138,7 +139,15 @@ final class LookupAndPing implements Destination.Listener {
         public void onFound(LeaseSet found) {
             lookups--;
             var leases = found.leases().stream().map(lease -> Json.object("expires_at", lease.expiresAt()));
-            reply.ok("version", found.version(), "leases", leases.toList());
+            var fields = new ArrayList<Object>(List.of("version", found.version(), "leases", leases.toList()));
+            if (found.isOneOfSeveral())
+                Collections.addAll(
+                        fields,
+                        "slot",
+                        found.slot().number(),
+                        "slots",
+                        found.slots().numbers());
+            reply.ok(fields.toArray());
         }
 
         @Override

@@ -44,7 +44,11 @@ final class Pings {
 
     void onDelivered(Stream stream) {
         Ping ping = remove(stream);
-        if (ping != null) ping.reply.ok("wait_ms", loop.now() - ping.startedAt);
+        if (ping == null) return;
+        long wait = loop.now() - ping.startedAt;
+        if (stream.slot().shared())
+            ping.reply.ok("wait_ms", wait, "slot", stream.slot().number());
+        else ping.reply.ok("wait_ms", wait);
     }
 
     void onFailed(Stream stream, Reason reason) {

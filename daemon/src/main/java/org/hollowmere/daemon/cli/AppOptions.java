@@ -3,6 +3,8 @@ package org.hollowmere.daemon.cli;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.serve.Service;
@@ -63,6 +65,15 @@ final class AppOptions {
             description = "Keep a local service online, as the serve command does. May be repeated.")
     private List<Service> services = new ArrayList<>();
 
+    // As --slot of the serve command, which says why it is off.
+    @Option(
+            names = "--serve-slot",
+            paramLabel = "K",
+            converter = SlotNumber.class,
+            description =
+                    "Be one of up to eight routers that keep those services online. Give each its own number, from 0 to 7.")
+    private Slot serveSlot = Slot.SOLE;
+
     @Option(
             names = "--newsroom-host",
             paramLabel = "FILE",
@@ -120,7 +131,7 @@ final class AppOptions {
                 sam,
                 List.copyOf(allowedUsers),
                 console,
-                List.copyOf(services),
+                services.stream().map(service -> service.inSlot(serveSlot)).toList(),
                 newsroomHost,
                 newsroomRelay,
                 newsroomQuotaMib,
@@ -136,6 +147,17 @@ final class AppOptions {
             try {
                 return Service.parsePort(text);
             } catch (Problem e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        }
+    }
+
+    static final class SlotNumber implements ITypeConverter<Slot> {
+        @Override
+        public Slot convert(String text) {
+            try {
+                return Slot.parse(text);
+            } catch (Malformed e) {
                 throw new TypeConversionException(e.getMessage());
             }
         }

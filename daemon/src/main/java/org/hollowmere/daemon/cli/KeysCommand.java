@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
         name = "keys",
         description = {
             "Back up a destination's keys, move them to another router, or delete them.",
-            "Whoever has them can impersonate that destination. Never have them online at two routers at once."
+            "Whoever has them can impersonate that destination. Routers that have them online at once each need their own --slot."
         })
 final class KeysCommand {
     private static final Path PIPE = Path.of("-");

@@ -19,6 +19,10 @@ final class LookupCommand extends ClientCommand {
     void talkTo(Client router) throws IOException, Problem {
         Fields found = router.lookup(address.revealText());
         var text = new StringBuilder("Online, with lease set version " + found.number("version") + ".");
+        if (found.all().containsKey("slot")) {
+            text.append(" It is that of slot %d. Floodfills know of the slots %s."
+                    .formatted(found.number("slot"), found.all().get("slots")));
+        }
         for (Fields lease : found.objects("leases")) {
             text.append("\n  a lease until ").append(Instant.ofEpochMilli(lease.number("expires_at")));
         }

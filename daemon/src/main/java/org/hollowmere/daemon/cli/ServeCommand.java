@@ -1,13 +1,18 @@
 package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Target;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -38,6 +43,16 @@ final class ServeCommand extends ClientCommand {
             })
     private String target;
 
+    // Shares the visitors among routers, and keeps the address up when one dies. Off because each new connection then
+    // takes a round trip more. Turn it on at every router that has these keys. See journal/decisions/slots.md.
+    @Option(
+            names = "--slot",
+            paramLabel = "K",
+            converter = AppOptions.SlotNumber.class,
+            description =
+                    "Be one of up to eight routers that serve this address. Give each its own number, from 0 to 7.")
+    private Slot slot = Slot.SOLE;
+
     @Override
     void checkUsage() {
         target = Target.withFullPath(target);
@@ -51,8 +66,9 @@ final class ServeCommand extends ClientCommand {
     @Override
     void talkTo(Client router) throws IOException, Problem {
         output.progress("Building tunnels and publishing the address...");
-        String address = Client.await(router.request("serve", "name", name, "target", target))
-                .text("address");
+        var fields = new ArrayList<Object>(List.of("name", name, "target", target));
+        if (slot.shared()) Collections.addAll(fields, "slot", slot.number());
+        String address = Client.await(router.request("serve", fields.toArray())).text("address");
         output.show(Json.object("ok", true, "address", address), address);
         output.progress("Serving. A visitor whose router has --socks 7480 can run:");
         output.progress("  curl --socks5-hostname 127.0.0.1:7480 http://" + address + "/");

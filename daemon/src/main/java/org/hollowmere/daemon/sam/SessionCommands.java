@@ -3,6 +3,7 @@ package org.hollowmere.daemon.sam;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * SESSION CREATE, ADD and REMOVE on one connection. Options for I2P's routers, such as {@code inbound.length}, are
- * never read, so none can shorten a tunnel. Only the {@link AccessOptions} are, in order to refuse them.
+ * never read, so none can shorten a tunnel. Only the {@link AccessOptions} are, in order to refuse them. {@code hollowmere.slot} is ours.
  */
 final class SessionCommands {
     /** By then, every session that was closing when the command came has gone. */
@@ -79,6 +80,7 @@ final class SessionCommands {
                 ? I2pKeys.revealPrivateKey(bridge.byteDestinations.newKeys(), bridge.crypto)
                 : given;
         Seed keys = parse(key);
+        Slot slot = slot(command);
         Reactor reactor = bridge.ports.reactor();
         boolean primary = style(command).equals("PRIMARY") || style(command).equals("MASTER");
         SamSession created = bridge.sessions.open(
@@ -93,6 +95,7 @@ final class SessionCommands {
                     reactor.after(SamSession.LINGER_CHECK_MILLIS, () -> createLate(named, command, version, waitUntil));
             return;
         }
+        created.byteDestination().destination().takeSlot(slot);
         try {
             if (!primary) bridge.sessions.add(named, subsession(created, command, version));
         } catch (SamError error) {
@@ -135,6 +138,15 @@ final class SessionCommands {
             return I2pKeys.parsePrivateKey(privateKey, bridge.crypto);
         } catch (Malformed _) {
             throw new SamError(SamError.Result.INVALID_KEY, "not a key from this kind of bridge; use DEST GENERATE");
+        }
+    }
+
+    private static Slot slot(Command command) throws SamError {
+        String number = command.option("hollowmere.slot");
+        try {
+            return number == null ? Slot.SOLE : Slot.parse(number);
+        } catch (Malformed e) {
+            throw new SamError("hollowmere.slot: " + e.getMessage());
         }
     }
 

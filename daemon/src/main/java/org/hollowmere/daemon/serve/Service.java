@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.serve;
 
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 
@@ -8,8 +9,9 @@ import org.hollowmere.node.store.DataDirectory;
  *
  * @param name the name that its destination's keys are kept under
  * @param port the port that clients ask for, or {@link #ANY_PORT}
+ * @param slot this router's, among those that serve the address
  */
-public record Service(String name, int port, Target target) {
+public record Service(String name, int port, Target target, Slot slot) {
     static final int ANY_PORT = 0;
     private static final int MAX_PORT = 65_535;
 
@@ -19,7 +21,12 @@ public record Service(String name, int port, Target target) {
         return new Service(
                 DataDirectory.checkName(colon < 0 ? offeredAs : offeredAs.substring(0, colon)),
                 colon < 0 ? ANY_PORT : parsePort(offeredAs.substring(colon + 1)),
-                Target.parse(target));
+                Target.parse(target),
+                Slot.SOLE);
+    }
+
+    public Service inSlot(Slot taken) {
+        return new Service(name, port, target, taken);
     }
 
     public static int parsePort(String text) throws Problem {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -31,10 +32,11 @@ public final class Sites {
         this.ports = ports;
     }
 
-    /** Whether the keys are another application's, or that port of theirs leads somewhere else already. */
+    /** Whether the keys are another application's, or online in another slot, or that port of theirs leads somewhere else already. */
     public boolean isTaken(Seed keys, Service service) {
         Site site = sites.get(keys);
         if (site == null) return byteDestinations.isOpen(keys);
+        if (service.slot().shared() && !service.slot().equals(site.slot)) return true;
         return site.at(service.port())
                 .filter(other -> !other.target().isSameService(service.target()))
                 .isPresent();
@@ -44,7 +46,7 @@ public final class Sites {
     public Offer offer(Seed keys, Service service, Consumer<Address> whenReady) throws Refused {
         Site site = sites.get(keys);
         if (site == null) {
-            site = new Site(keys);
+            site = new Site(keys, service.slot());
             sites.put(keys, site);
         }
         var offer = new Offer(site, service, whenReady);
@@ -85,11 +87,14 @@ public final class Sites {
         final List<Offer> offers = new ArrayList<>();
         final ByteDestination byteDestination;
         final ProxyHeader proxyHeader;
+        final Slot slot;
         boolean ready;
 
-        Site(Seed keys) throws Refused {
+        Site(Seed keys, Slot slot) throws Refused {
+            this.slot = slot;
             proxyHeader = new ProxyHeader(crypto, keys);
             byteDestination = byteDestinations.publish(keys, this);
+            byteDestination.destination().takeSlot(slot);
         }
 
         Optional<Service> at(int port) {

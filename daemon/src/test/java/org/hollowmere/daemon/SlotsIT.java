@@ -1,0 +1,82 @@
+package org.hollowmere.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
+import org.hollowmere.daemon.fixture.Events;
+import org.hollowmere.daemon.fixture.RealNetwork;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.fixture.Wire;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two real routers serve one address, and one of them stops. */
+@Timeout(400)
+class SlotsIT {
+    private static final int VISITOR = 9;
+
+    @RegisterExtension
+    static final RealNetwork NETWORK = new RealNetwork(12);
+
+    @Test
+    void newStreamsGoToTheSlotThatIsLeft(@TempDir Path work) throws Exception {
+        try (Client first = NETWORK.connect(10);
+                Client second = NETWORK.connect(11);
+                Client visitor = NETWORK.connect(VISITOR)) {
+            String address = Client.await(first.request("open", "name", "desk", "slot", 2))
+                    .text("address");
+            Run.hollowmere("keys", "export", "desk", work.resolve("keys"), "--data", NETWORK.data(10))
+                    .succeeded();
+            Run.hollowmere("keys", "import", "desk", work.resolve("keys"), "--data", NETWORK.data(11))
+                    .succeeded();
+            assertThat(Client.await(second.request("open", "name", "desk", "slot", 7))
+                            .text("address"))
+                    .isEqualTo(address);
+            visitor.openThrowaway();
+            Run.await(
+                    "both slots",
+                    () -> List.of(2L, 7L).equals(visitor.lookup(address).all().get("slots")));
+
+            NETWORK.signal(10, "STOP");
+            try {
+                for (byte number = 0; number < 6; number++) {
+                    Client.await(visitor.send("s" + number, address, new byte[] {number}));
+                    Event.Message message = Events.next(second, Event.Message.class);
+                    assertThat(message.data()).containsExactly(number);
+                    Client.await(second.ack(message.stream(), message.seq()));
+                    Events.next(visitor, Event.Delivered.class);
+                }
+                assertThat(Client.await(visitor.request("ping", "address", address))
+                                .number("slot"))
+                        .isEqualTo(7);
+            } finally {
+                NETWORK.signal(10, "CONT");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'name':'box','mailbox':true,'one_copy':true,'slot':0 | A mailbox cannot have a slot
+            'slot':1                                             | needs a name
+            'name':'n','slot':8                                  | from 0 to 7
+            'name':'n','slot':'1'                                | from 0 to 7
+            """)
+    void whatCannotHaveThatSlotIsRefused(String fields, String hint) throws IOException {
+        try (var wire = new Wire(NETWORK.data(VISITOR))) {
+            Map<String, Object> reply =
+                    wire.say("{'id':1,'op':'open'," + fields + "}").readLine();
+            assertThat(reply).containsEntry("error", "bad_request");
+            assertThat(reply.get("hint")).asString().contains(hint);
+        }
+    }
+}
