@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
 import org.hollowmere.core.crypto.Address;
@@ -169,7 +170,17 @@ public final class FakeTransports {
                 RpcTransport.Service service = services.get(to);
                 if (service == null) throw new IOException("not_found");
                 var holds = new ArrayList<CompletableFuture<Void>>();
-                byte[] response = service.answerOrHold(from, request, holds::add);
+                byte[] response = service.answer(from, request, new RpcTransport.Server() {
+                    @Override
+                    public boolean mayHold() {
+                        return true;
+                    }
+
+                    @Override
+                    public void hold(CompletableFuture<Void> until, Duration limit) {
+                        holds.add(until.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS));
+                    }
+                });
                 for (CompletableFuture<Void> hold : holds) {
                     held.incrementAndGet();
                     hold.join();

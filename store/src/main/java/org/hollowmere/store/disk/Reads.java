@@ -1,7 +1,6 @@
 package org.hollowmere.store.disk;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -97,12 +96,11 @@ public record Reads(Shelf shelf) {
         });
     }
 
-    /** It completes once {@link #newer} has something, or after the limit. Empty if it has already, or too many are waiting. */
-    public Optional<CompletableFuture<Void>> awaitNewer(Selection selection, Place after, Duration limit)
-            throws IOException {
+    /** It completes once {@link #newer} has something. Empty if it has already, or too many are waiting. */
+    public Optional<CompletableFuture<Void>> awaitNewer(Selection selection, Place after) throws IOException {
         return shelf.use(table -> after.log() == table.end().log()
                         && table.list(selection, after.position(), 1).isEmpty()
-                ? shelf.watchers().add(selection, limit)
+                ? shelf.watchers().add(selection)
                 : Optional.empty());
     }
 

@@ -1,13 +1,11 @@
 package org.hollowmere.store.disk;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
@@ -23,8 +21,8 @@ final class Watchers {
     private final Map<Tag, List<Watcher>> byBox = new HashMap<>();
     private int count;
 
-    /** It completes with the next such record, or after that time. Its holder may complete it too. Empty if there are too many. */
-    synchronized Optional<CompletableFuture<Void>> add(Selection selection, Duration limit) {
+    /** It completes with the next such record, unless its holder completes it first. Empty if there are too many. */
+    synchronized Optional<CompletableFuture<Void>> add(Selection selection) {
         Tag box = selection.boxes().getFirst();
         List<Watcher> others = byBox.getOrDefault(box, List.of());
         if (others.size() >= MAX_PER_BOX) others.getFirst().due.complete(null);
@@ -33,7 +31,7 @@ final class Watchers {
         byBox.computeIfAbsent(box, _ -> new ArrayList<>(1)).add(watcher);
         count++;
         var _ = watcher.due.thenRun(() -> remove(box, watcher));
-        return Optional.of(watcher.due.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS));
+        return Optional.of(watcher.due);
     }
 
     synchronized void onStored(Entry entry) {

@@ -5,8 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.disk.Bulk;
@@ -27,9 +25,9 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,19 +52,19 @@ final class Answers {
      * both before and after, and names only the runs that are in both. Declining instead would let a host that keeps
      * beginning runs stop the other two.
      */
-    Response.Envelope to(Address caller, byte[] bytes, @Nullable Consumer<CompletableFuture<Void>> hold) {
+    Response.Envelope to(Address caller, byte[] bytes, RpcTransport.Server server) {
         try {
             Request.Envelope envelope =
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
             Standing before = host.standing();
             Response response = answer(caller, envelope.request(), before);
-            if (hold != null
+            if (server.mayHold()
                     && envelope.request() instanceof Request.Watch watch
                     && response instanceof Response.Listing listing
                     && listing.lines().isEmpty())
-                reads.awaitNewer(watch.selection(), watch.after(), Duration.ofSeconds(watch.seconds()))
-                        .ifPresent(hold);
+                reads.awaitNewer(watch.selection(), watch.after())
+                        .ifPresent(until -> server.hold(until, Duration.ofSeconds(watch.seconds())));
             Standing after = host.standingFor(caller);
             boolean isSameRun =
                     before.view().runOf(host.address()).equals(after.view().runOf(host.address()));

@@ -13,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.disk.Bulk;
 import org.hollowmere.store.disk.Importer;
@@ -150,15 +148,15 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
 
     @Override
     public byte[] answer(Address caller, byte[] request) {
-        return answerOrHold(caller, request, null);
+        return answer(caller, request, RpcTransport.Server.PLAIN);
     }
 
     @Override
-    public byte[] answerOrHold(Address caller, byte[] request, @Nullable Consumer<CompletableFuture<Void>> hold) {
+    public byte[] answer(Address caller, byte[] request, RpcTransport.Server server) {
         Answers ready = answers;
         Response.Envelope envelope = ready == null
                 ? new Response.Envelope(standing(), Response.Declined.as(Refusal.Reason.CATCHING_UP))
-                : ready.to(caller, request, hold);
+                : ready.to(caller, request, server);
         return envelope.toBytes(key.seed());
     }
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.store.platform.Days;
@@ -78,17 +77,30 @@ public interface RpcTransport {
         void reset();
     }
 
+    /** What a service may tell the server of the request that it is answering. */
+    interface Server {
+        Server PLAIN = new Server() {};
+
+        default boolean mayHold() {
+            return false;
+        }
+
+        /**
+         * There is nothing to say yet. The server drops this response, and asks again when the future completes. It completes the
+         * future itself after the limit, or if it will wait no longer.
+         */
+        default void hold(CompletableFuture<Void> until, Duration limit) {
+            until.complete(null);
+        }
+    }
+
     /** Answers requests. It may wait for the disk, and is called from several threads. */
     @FunctionalInterface
     interface Service {
         byte[] answer(Address caller, byte[] request);
 
-        /**
-         * The same, for a server that can hold a request. If the service has nothing to say yet, it may give {@code hold} a
-         * future. The server then drops this response, and asks for the {@link #answer} when that completes. It completes the
-         * future itself if it will wait no longer.
-         */
-        default byte[] answerOrHold(Address caller, byte[] request, Consumer<CompletableFuture<Void>> hold) {
+        /** The same, under a server that can hold a request. */
+        default byte[] answer(Address caller, byte[] request, Server server) {
             return answer(caller, request);
         }
 

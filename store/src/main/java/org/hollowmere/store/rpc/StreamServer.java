@@ -1,5 +1,6 @@
 package org.hollowmere.store.rpc;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
@@ -226,22 +227,47 @@ public final class StreamServer {
             working++;
             Address peer = caller.stream.peer();
             byte[] request = caller.calls.element().request;
-            boolean mayHold = caller.hold == null;
-            workers.execute(() -> work(caller, peer, request, mayHold));
+            workers.execute(new Work(caller, peer, request));
         }
     }
 
-    private void work(Caller caller, Address peer, byte[] request, boolean mayHold) {
-        try {
-            var held = new AtomicReference<CompletableFuture<Void>>();
-            byte[] response = mayHold ? service.answerOrHold(peer, request, held::set) : service.answer(peer, request);
-            CompletableFuture<Void> hold = held.get();
-            loop.execute(hold == null ? () -> onResponse(caller, response) : () -> onHeld(caller, hold));
-        } finally {
-            loop.execute(() -> {
-                working--;
-                dispatch();
-            });
+    /** One request, on a worker's thread. */
+    private final class Work implements Runnable, RpcTransport.Server {
+        private final Caller caller;
+        private final Address peer;
+        private final byte[] request;
+        private final boolean mayHold;
+        private @Nullable CompletableFuture<Void> held;
+
+        Work(Caller caller, Address peer, byte[] request) {
+            this.caller = caller;
+            this.peer = peer;
+            this.request = request;
+            mayHold = caller.hold == null;
+        }
+
+        @Override
+        public void run() {
+            try {
+                byte[] response = service.answer(peer, request, this);
+                CompletableFuture<Void> hold = held;
+                loop.execute(hold == null ? () -> onResponse(caller, response) : () -> onHeld(caller, hold));
+            } finally {
+                loop.execute(() -> {
+                    working--;
+                    dispatch();
+                });
+            }
+        }
+
+        @Override
+        public boolean mayHold() {
+            return mayHold;
+        }
+
+        @Override
+        public void hold(CompletableFuture<Void> until, Duration limit) {
+            held = until.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
 
@@ -263,6 +289,7 @@ public final class StreamServer {
     private void onResponse(Caller caller, byte[] response) {
         if (!callers.containsKey(caller.stream)) return;
         Call call = caller.calls.remove();
+        caller.hold = null;
         caller.stream.ack(call.seq);
         caller.requestBytes -= call.request.length + MESSAGE_OVERHEAD;
         if (caller.responses.isEmpty()) caller.waitingSince = clock.getAsLong();

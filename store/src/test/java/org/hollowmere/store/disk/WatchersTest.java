@@ -2,7 +2,6 @@ package org.hollowmere.store.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,17 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import org.hollowmere.store.SampleRecords;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class WatchersTest {
     private final Watchers watchers = new Watchers();
     private final List<CompletableFuture<Void>> held = new ArrayList<>();
-
-    @AfterEach
-    void release() {
-        held.forEach(it -> it.complete(null));
-    }
 
     @Test
     void aRecordEndsOnlyTheWatchesOfItsBoxAndKind() {
@@ -56,8 +49,7 @@ class WatchersTest {
     }
 
     private void add(int kind, Tag box) {
-        Optional<CompletableFuture<Void>> due =
-                watchers.add(Selection.of(List.of(kind), List.of(box)), Duration.ofHours(1));
+        Optional<CompletableFuture<Void>> due = watchers.add(Selection.of(List.of(kind), List.of(box)));
         due.ifPresent(held::add);
     }
 }

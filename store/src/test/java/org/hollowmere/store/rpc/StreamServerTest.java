@@ -3,17 +3,18 @@ package org.hollowmere.store.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Id;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A request is one byte, the number of KiB that its response is to have, less one. With 1 KiB it is held first. */
@@ -37,10 +38,10 @@ class StreamServerTest {
         }
 
         @Override
-        public byte[] answerOrHold(Address caller, byte[] request, Consumer<CompletableFuture<Void>> hold) {
-            if (request[0] == 0) {
+        public byte[] answer(Address caller, byte[] request, RpcTransport.Server dispatcher) {
+            if (request[0] == 0 && dispatcher.mayHold()) {
                 holds.add(new CompletableFuture<>());
-                hold.accept(holds.getLast());
+                dispatcher.hold(holds.getLast(), Duration.ofHours(1));
             }
             return answer(caller, request);
         }
@@ -50,6 +51,11 @@ class StreamServerTest {
             return caller.equals(MEMBER);
         }
     });
+
+    @AfterEach
+    void endHolds() {
+        holds.forEach(hold -> hold.complete(null));
+    }
 
     @Test
     void callersThatAcknowledgeNothingDoNotBlockOthersResponses() {
@@ -99,6 +105,19 @@ class StreamServerTest {
         assertThat(other.unacknowledged).hasSize(1);
         assertThat(watchers.stream().filter(it -> !it.unacknowledged.isEmpty())).containsExactly(watchers.get(7));
         assertThat(watchers.stream().filter(it -> it.ended || it.receipts != 1)).isEmpty();
+    }
+
+    @Test
+    void aStreamsNextRequestIsHeldAgain() {
+        var watcher = new FakeStream(address(1));
+        watcher.ask(1);
+        holds.getFirst().complete(null);
+        settle();
+
+        watcher.ask(1);
+
+        assertThat(holds).hasSize(2);
+        assertThat(watcher.unacknowledged).hasSize(1);
     }
 
     @Test
