@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             RelayCommand.class,
             ContactsCommand.class,
+            StreamsCommand.class,
             TransferCommand.class,
             TablesCommand.class,
             KillsCommand.class,

@@ -1,9 +1,7 @@
 package org.hollowmere.lab.load;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -59,8 +57,7 @@ final class ContactsCommand implements Callable<Integer> {
             for (Path sender : senders) talkers.add(new TimedSender(sender, size));
             for (int rate : rates) {
                 var waits = new Waits();
-                Duration cpuBefore = receiverCpu();
-                long startNanos = System.nanoTime();
+                RouterUsage before = RouterUsage.of(receiver);
                 double each = (double) rate / talkers.size();
                 try (var threads = Executors.newCachedThreadPool()) {
                     for (TimedSender timedSender : talkers) {
@@ -68,19 +65,11 @@ final class ContactsCommand implements Callable<Integer> {
                                 () -> timedSender.talk(address, each, (int) (each * seconds), perStream, waits));
                     }
                 }
-                double cores = (double) receiverCpu().minus(cpuBefore).toNanos() / (System.nanoTime() - startNanos);
+                double cores = RouterUsage.of(receiver).coresSince(before);
                 System.out.printf("%d a second: %s; the receiver used %.2f cores%n", rate, waits.summary(), cores);
             }
             for (TimedSender timedSender : talkers) timedSender.close();
         }
         return ExitCode.OK;
-    }
-
-    /** All of its process's threads. A testnet keeps each router's process id in its directory. */
-    private Duration receiverCpu() throws IOException {
-        return ProcessHandle.of(
-                        Long.parseLong(Files.readString(receiver.resolve("pid")).strip()))
-                .flatMap(process -> process.info().totalCpuDuration())
-                .orElseThrow(() -> new IOException("the receiver is not running"));
     }
 }

@@ -13,7 +13,7 @@ import org.hollowmere.node.Deadline;
 /** A throwaway destination that sends small messages on a schedule, and times each from when it was due. */
 final class TimedSender implements AutoCloseable {
     static final int SMALL = 200;
-    private static final long OUTCOME_WITHIN_MILLIS = 65_000;
+    static final long OUTCOME_WITHIN_MILLIS = 65_000;
 
     private record Name(String stream, long seq) {}
 
@@ -44,7 +44,9 @@ final class TimedSender implements AutoCloseable {
             pending.put(name, new Pending(due, name.seq == perStream - 1, waits));
             waits.onSent();
             var _ = client.send(name.stream, to, new byte[size]).exceptionally(error -> {
-                waits.onFailed(error.getCause() instanceof Refusal refusal ? refusal.code() : "error");
+                waits.onFailed(
+                        error.getCause() instanceof Refusal refusal ? refusal.code() : "error",
+                        Deadline.monotonicClock() - due);
                 pending.remove(name);
                 return null;
             });
@@ -61,7 +63,7 @@ final class TimedSender implements AutoCloseable {
     private void onEvent(Event event) {
         if (event instanceof Event.Failed failed) {
             Pending lost = pending.remove(new Name(failed.stream(), failed.seq()));
-            if (lost != null) lost.waits.onFailed(failed.reason());
+            if (lost != null) lost.waits.onFailed(failed.reason(), Deadline.monotonicClock() - lost.due);
         }
         if (!(event instanceof Event.Delivered(String stream, long seq))) return;
         var name = new Name(stream, seq);

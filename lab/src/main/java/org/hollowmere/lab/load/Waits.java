@@ -10,6 +10,7 @@ final class Waits {
     private final List<Long> confirmed = new ArrayList<>();
     private final Map<String, Integer> failures = new TreeMap<>();
     private int sent;
+    private long slowestFailure;
 
     synchronized void onSent() {
         sent++;
@@ -19,8 +20,13 @@ final class Waits {
         confirmed.add(millis);
     }
 
-    synchronized void onFailed(String reason) {
+    synchronized void onFailed(String reason, long millis) {
+        slowestFailure = Math.max(slowestFailure, millis);
         failures.merge(reason, 1, Integer::sum);
+    }
+
+    synchronized int confirmed() {
+        return confirmed.size();
     }
 
     synchronized String summary() {
@@ -29,7 +35,7 @@ final class Waits {
                 .formatted(
                         sent,
                         sent - confirmed.size(),
-                        failures.isEmpty() ? "" : " " + failures,
+                        failures.isEmpty() ? "" : " " + failures + " within " + slowestFailure + " ms",
                         percentile(50),
                         percentile(90),
                         percentile(99));
