@@ -38,7 +38,7 @@ final class Apps {
         var ports = new LocalPorts(
                 loop, memory, listens ? AllowedUsers.of(settings.allowedUsers(), loop) : AllowedUsers.everyone(loop));
         var hosts = new ByteDestinations(
-                loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
+                loop.destinations(), loop, new SecureRandom(), ports.maxSockets(), memory, maxAddresses);
         var sites = new Sites(hosts, ports, crypto);
         for (Service service : settings.services()) offer(service, directory, sites);
         try {

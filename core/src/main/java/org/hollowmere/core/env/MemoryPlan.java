@@ -13,10 +13,13 @@ package org.hollowmere.core.env;
  */
 public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
     /** For the largest heap that {@code daemon/jvm/router.options} allows. Simulated routers have this plan too. */
-    public static final MemoryPlan SHIPPED = new MemoryPlan(1120L << 20, false);
+    public static final MemoryPlan SHIPPED = new MemoryPlan(3L << 30, false);
 
     /** For the smallest heap in which every use but those of a crowd has all that it has in the shipped one. */
     public static final MemoryPlan BASE = new MemoryPlan(448L << 20, false);
+
+    /** Up to this size, the heap beyond the base is for speed too. The rest of the shipped one only holds more streams open. */
+    private static final long BUSY_HEAP_BYTES = 1120L << 20;
 
     /** What memory is for, with its thousandths of the heap in an ordinary router and in a client-only one. */
     public enum Use {
@@ -41,7 +44,10 @@ public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
         /** The wider windows of fast streams, and of their byte streams. The base heap has none. */
         TRANSFERS(0, 0),
         /** Likewise for the wide tunnels that it relays. */
-        WIDE_TUNNELS(0, 0);
+        WIDE_TUNNELS(0, 0),
+
+        /** The state of more connections to local programs than the base heap allows. */
+        SOCKETS(0, 0);
 
         private final int share;
         private final int clientShare;
@@ -57,6 +63,14 @@ public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
                 case WIDE_TUNNELS -> 113;
                 case LINKS -> 172;
                 case FRAMES -> 86;
+                default -> 0;
+            };
+        }
+
+        private int shareForOpenStreams() {
+            return switch (this) {
+                case STREAMS -> 690;
+                case SOCKETS -> 110;
                 default -> 0;
             };
         }
@@ -77,13 +91,19 @@ public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
     }
 
     public long bytes(Use use) {
-        long forCrowds = Math.clamp(heapBytes - BASE.heapBytes, 0, SHIPPED.heapBytes - BASE.heapBytes);
-        return (heapBytes - forCrowds) / 1000 * (client ? use.clientShare : use.share)
-                + forCrowds / 1000 * (onlyRelays ? use.shareForRelaying() : use.shareForCrowds());
+        long forCrowds = heapBetween(BASE.heapBytes, BUSY_HEAP_BYTES);
+        long forOpenStreams = onlyRelays ? 0 : heapBetween(BUSY_HEAP_BYTES, SHIPPED.heapBytes);
+        return (heapBytes - forCrowds - forOpenStreams) / 1000 * (client ? use.clientShare : use.share)
+                + forCrowds / 1000 * (onlyRelays ? use.shareForRelaying() : use.shareForCrowds())
+                + forOpenStreams / 1000 * use.shareForOpenStreams();
     }
 
     /** How many things of this size the share holds. */
     public int count(Use use, int bytesEach) {
         return (int) Math.min(bytes(use) / bytesEach, Integer.MAX_VALUE);
+    }
+
+    private long heapBetween(long from, long to) {
+        return Math.clamp(heapBytes, from, to) - from;
     }
 }

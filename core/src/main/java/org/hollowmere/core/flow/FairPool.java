@@ -7,8 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.hollowmere.core.time.Timers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records who holds a limited resource, such as memory or places in a table, and says who should lose it when it runs
@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what holds the resource
  */
 public final class FairPool<T> {
+    /** Several browsers' connections. */
+    private static final int NEVER_PLENTY = 32;
+
+    private static final int PLENTY_ONE_IN = 256;
+
     private final LongSupplier clock;
     private final long capacity;
     private final long groupLimit;
@@ -32,6 +37,7 @@ public final class FairPool<T> {
     private final LinkedHashSet<Group> groups = new LinkedHashSet<>(2);
 
     private long held;
+    private int size;
 
     private static final class Owner {
         long held;
@@ -71,9 +77,21 @@ public final class FairPool<T> {
         return new Group();
     }
 
-    /** Null if nothing is held. */
-    public @Nullable Group largest() {
-        return groups.stream().max(Comparator.comparingLong(Group::held)).orElse(null);
+    /** How many hold something. */
+    public int size() {
+        return size;
+    }
+
+    /** Those that hold something, the greatest by this measure first. */
+    public List<Group> groupsBy(ToLongFunction<Group> measure) {
+        return groups.stream()
+                .sorted(Comparator.comparingLong(measure).reversed())
+                .toList();
+    }
+
+    /** Whether an owner of so many places, out of all, should rather be refused another than be given someone else's. */
+    public static boolean isPlenty(long places, long all) {
+        return places > Math.max(NEVER_PLENTY, all / PLENTY_ONE_IN);
     }
 
     public List<T> holders() {
@@ -105,9 +123,15 @@ public final class FairPool<T> {
             return holdings.stream().map(holding -> holding.holder).toList();
         }
 
-        /** The group must hold something. */
-        public T anyHolder() {
-            return holdings.getFirst().holder;
+        public int size() {
+            return holdings.size();
+        }
+
+        /** Each in turn, like the hand of the CLOCK algorithm. The group must hold something. */
+        public T nextHolder() {
+            Holding next = holdings.getFirst();
+            holdings.addLast(next);
+            return next.holder;
         }
 
         /** A holding of nothing, which is overdue from now on. */
@@ -129,9 +153,8 @@ public final class FairPool<T> {
 
         /** The overdue holders of the whole pool that may lose to this group, its own among them, in order. */
         public List<T> overdueInPool() {
-            return groups.stream()
+            return groupsBy(Group::held).stream()
                     .filter(group -> group.total >= total)
-                    .sorted(Comparator.comparingLong(group -> -group.total))
                     .flatMap(group -> group.overdue().stream())
                     .toList();
         }
@@ -165,6 +188,10 @@ public final class FairPool<T> {
             return amount;
         }
 
+        public long heldByOwner() {
+            return group.heldBy(owner);
+        }
+
         /** The pool does not refuse, so the caller checks for room first. */
         public void set(long next) {
             assert next >= 0;
@@ -172,10 +199,11 @@ public final class FairPool<T> {
             group.add(owner, next - amount);
             if (next == 0) group.holdings.remove(this);
             else if (amount == 0) group.holdings.add(this);
+            size += Long.signum(next) - Long.signum(amount);
             amount = next;
         }
 
-        /** Makes it overdue from that time on. Passing the present at each use gives least-recently-used order. */
+        /** Makes it overdue from that time on. */
         public void keepUntil(long time) {
             dueAt = time;
         }

@@ -34,7 +34,7 @@ class MemoryPlanTest {
     @Test
     void onlyACrowdCanUseMoreThanTheBaseHeap() {
         assertThat(Arrays.stream(Use.values()).filter(use -> PLAN.bytes(use) != MemoryPlan.BASE.bytes(use)))
-                .containsExactly(Use.HANDSHAKES, Use.STREAMS, Use.TRANSFERS, Use.WIDE_TUNNELS);
+                .containsExactly(Use.HANDSHAKES, Use.STREAMS, Use.TRANSFERS, Use.WIDE_TUNNELS, Use.SOCKETS);
     }
 
     @ParameterizedTest

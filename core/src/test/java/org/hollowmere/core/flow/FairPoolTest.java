@@ -44,7 +44,7 @@ class FairPoolTest {
 
         assertThat(site.overdueInPool()).containsExactly("visitor");
         assertThat(mailbox.overdueInPool()).containsExactly("visitor", "writer");
-        assertThat(site.pool().largest()).isSameAs(site);
+        assertThat(pool.groupsBy(FairPool.Group::held)).containsExactly(site, mailbox);
     }
 
     @Test

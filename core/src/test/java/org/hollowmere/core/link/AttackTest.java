@@ -253,7 +253,7 @@ class AttackTest {
     /** A newcomer needs a round trip to prove its address, and each of the subnet's new links looks for a victim. */
     @Test
     void norByOpeningEverMoreLinks() {
-        network.memory = new MemoryPlan(4L << 30, false);
+        network.memory = new MemoryPlan(MemoryPlan.SHIPPED.heapBytes() + (2976L << 20), false);
         Node stranger = network.add();
         var newcomers = new ArrayList<Link>();
         for (int i = 0; i < CAPACITY + 4_000; i++, network.run(1)) {

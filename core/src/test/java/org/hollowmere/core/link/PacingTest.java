@@ -21,7 +21,7 @@ class PacingTest {
 
     /** These tests give a link all of their frames at once, without asking whether it has room. */
     PacingTest() {
-        network.memory = new MemoryPlan(4L << 30, false);
+        network.memory = new MemoryPlan(MemoryPlan.SHIPPED.heapBytes() + (2976L << 20), false);
     }
 
     @Test

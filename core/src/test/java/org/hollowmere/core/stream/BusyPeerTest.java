@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,8 @@ class BusyPeerTest {
 
     @Test
     void aPeerWithManyStreamsSoonForgetsOneWhoseEndWasLostAndKeepsAnIdleOne() {
+        world.plan = new MemoryPlan(140 << 20, false); // These streams take over three quarters of its places.
+        bob.restart();
         firstContacts(1_025);
         world.run(5_000);
         List<Letter> last = firstContacts(2);

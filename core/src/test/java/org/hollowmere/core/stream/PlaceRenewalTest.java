@@ -8,8 +8,6 @@ import java.util.List;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
-import org.hollowmere.core.stream.memory.AcceptedPlaces;
-import org.hollowmere.core.stream.memory.Occupant;
 import org.hollowmere.core.stream.memory.Place;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -58,7 +56,7 @@ class PlaceRenewalTest {
         int open = bob.streams().count();
         long grown = 0;
         for (Member member : flood) {
-            for (int route = 0; route < 3; route++) {
+            for (int route = 0; route < 5; route++) {
                 long before = bob.memory.open.held();
                 member.name.askAtNewLease(member.session);
                 world.run(1);
@@ -152,29 +150,21 @@ class PlaceRenewalTest {
     void norIfTheFloodHasPaidForItsGrowth() {
         Stream conversation = converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
-        List<Occupant> streams = bob.memory.open.holders();
+        int open = bob.streams().count();
+
         bob.mute = true;
         for (int i = 1; i < 100; i++) {
-            Member member = flood.remove();
-            for (int route = 0; route < 10; route++, world.run(1)) member.name.askAtNewLease(member.session);
-            ((AcceptedPlaces) streams.get(i).place().places()).onPaid(streams.get(i));
+            Member leaving = flood.remove();
+            leaving.name.end(leaving.session);
+            GarlicSession paid =
+                    leaving.name.openPaying(bob.leaseSet(0).preKey().effort());
+            for (int route = 0; route < 10; route++, world.run(12)) leaving.name.askAtNewLease(paid);
         }
-
-        assertThat(bob.streams().count()).isEqualTo(streams.size());
+        assertThat(bob.streams().count()).isEqualTo(open);
+        assertThat(bob.memory.open.held()).isLessThanOrEqualTo(bob.memory.open.groupLimit());
         bob.mute = false;
+
         assertServed(conversation);
-    }
-
-    @Test
-    void roomThatIsPaidForIsNotSoldAgainWhenItsStreamShrinks() {
-        converse();
-        while (bob.leaseSet(0).preKey().effort() == 0) join();
-        Place place = ((Occupant) bob.app().accepted.getFirst()).place();
-        place.weigh(14_000);
-        place.onPaid();
-        place.weigh(3_000);
-
-        assertThat(place.weight()).isEqualTo(14_000);
     }
 
     /** Just after each notice, a burst of stamps raises the price by the six bits that it falls before the next. */

@@ -59,7 +59,7 @@ class SharedMemoryTest {
     @ValueSource(ints = {1, 3, 4, 99})
     void thePartsFitInWhatThePlanLeavesThem(int declared) {
         assertPartsFit(MemoryPlan.BASE, declared, 4);
-        assertPartsFit(MemoryPlan.SHIPPED, declared, 17);
+        assertPartsFit(MemoryPlan.SHIPPED, declared, 53);
     }
 
     private void assertPartsFit(MemoryPlan plan, int declared, int most) {
@@ -137,9 +137,11 @@ class SharedMemoryTest {
             }
         }
         var pool = known.memory.open;
-        flood.forEach((session, name) -> {
-            if (pool.held() < pool.capacity() / 128 * 127) name.askAtNewLease(session);
-        });
+        for (int route = 0; route < 3; route++)
+            flood.forEach((session, name) -> {
+                if (pool.held() < pool.capacity() / 128 * 127) name.askAtNewLease(session);
+                world.run(1);
+            });
         assertThat(pool.held()).isGreaterThan(pool.capacity() / 64 * 63);
 
         new SlowSender(world, known).open();
@@ -157,14 +159,12 @@ class SharedMemoryTest {
 
     private void fill(FakeDestination victim) {
         streamsUntilCrowded(victim);
-        var stranger = new SlowSender(world, victim);
-        for (int i = 0; i < 50; i++, world.run(25)) stranger.open();
+        for (int i = 0; i < 50; i++, world.run(25)) new SlowSender(world, victim).open();
     }
 
     private int streamsUntilCrowded(FakeDestination victim) {
-        var stranger = new SlowSender(world, victim);
         int opened = 0;
-        for (; victim.leaseSet(0).preKey().effort() == 0; opened++) stranger.open();
+        for (; victim.leaseSet(0).preKey().effort() == 0; opened++) new SlowSender(world, victim).open();
         return opened;
     }
 }

@@ -43,6 +43,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final List<Outcome> failures = new ArrayList<>();
     final List<Reason> failureReasons = new ArrayList<>();
     final List<Reason> closeReasons = new ArrayList<>();
+    final Set<Stream> heardOn = new LinkedHashSet<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
     final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
     int answersFromCache;
@@ -118,6 +119,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     @Override
     public void onMessage(Stream stream, long seq, Message message, long deadline) {
         received.add(message.data());
+        heardOn.add(stream);
         stream.ack(seq);
     }
 

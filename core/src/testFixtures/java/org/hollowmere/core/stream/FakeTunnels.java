@@ -55,6 +55,7 @@ final class FakeTunnels implements Tunnels {
         boolean stalled;
         boolean failing;
         int suspicions;
+        int timesAsked;
 
         @Override
         public boolean hasInnerHop(Contact router) {
@@ -83,6 +84,7 @@ final class FakeTunnels implements Tunnels {
 
         @Override
         public boolean isInService() {
+            timesAsked++;
             return inService;
         }
 

@@ -3,10 +3,12 @@ package org.hollowmere.daemon.bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.flow.WeightedLru;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.LookupClient;
@@ -26,8 +28,6 @@ import org.hollowmere.node.Reactor;
 /** A destination whose streams carry bytes or datagrams. */
 public final class ByteDestination {
     private static final long ANY_VERSION = -1;
-    /** Finding the idlest connections takes a sort, so this share of all places is freed at a time. */
-    private static final int FREED_ONE_IN = 256;
 
     public interface Listener {
         default void onReady() {}
@@ -42,7 +42,8 @@ public final class ByteDestination {
 
     private final Listener listener;
     private final Quota quota;
-    private final FairPool<ByteStream>.Group calls;
+    private final FairPool<ByteDestination>.Group calls;
+    private final WeightedLru<ByteStream> idlest;
     private final Reactor reactor;
     private final Map<Stream, ByteStream> streams = new HashMap<>();
     private final Destination destination;
@@ -56,13 +57,14 @@ public final class ByteDestination {
             boolean publish,
             Listener listener,
             Quota quota,
-            FairPool<ByteStream>.Group calls,
+            FairPool<ByteDestination>.Group calls,
             Reactor reactor)
             throws Refused {
         this.listener = listener;
         this.quota = quota;
         this.calls = calls;
         this.reactor = reactor;
+        idlest = new WeightedLru<>(reactor::now);
         destination = router.open(keys, publish, new Events());
         datagrams = new Datagrams(destination, reactor);
     }
@@ -147,23 +149,26 @@ public final class ByteDestination {
     }
 
     private ByteStream admit(Stream stream, Ports ports, boolean caller) throws Refused {
-        if (!quota.admitStream() && !(freePlaces() && quota.admitStream())) {
+        if (!quota.admitStream() && !(freePlaceFor(stream.peer(), caller) && quota.admitStream())) {
             stream.abort(Reason.PEER_FULL);
             throw new Refused(Reason.NO_CAPACITY);
         }
         var bytes = new ByteStream(stream, ports, caller, quota, reactor);
-        if (!caller) bytes.hold(calls.holding(stream.peer(), bytes));
+        if (!caller) bytes.hold(new CallPlace(calls.holding(stream.peer(), this), idlest.entry(bytes)));
         streams.put(stream, bytes);
         return bytes;
     }
 
-    /** Resets incoming connections, first those that are idle and whose peer has many. False if there are none. */
-    private boolean freePlaces() {
-        List<ByteStream> idlestFirst = quota.isFull() ? calls.overdue() : calls.overdueInPool();
-        idlestFirst.stream()
-                .limit(Math.ceilDiv(quota.maxStreams(), FREED_ONE_IN))
-                .forEach(call -> call.breakOff(Reason.PEER_FULL));
-        return !idlestFirst.isEmpty();
+    /**
+     * Resets an incoming connection, first one that is idle and whose peer has many. It is another destination's if that has
+     * more, and the router's limit is in the way. False if there is none, or if the visitor has plenty already.
+     */
+    private boolean freePlaceFor(Address peer, boolean caller) {
+        if (!caller && FairPool.isPlenty(calls.heldBy(peer), quota.maxStreams())) return false;
+        var losers = quota.isFull() ? List.of(calls) : calls.pool().groupsBy(FairPool.Group::held);
+        if (losers.isEmpty() || losers.getFirst().size() == 0) return false;
+        Objects.requireNonNull(losers.getFirst().nextHolder().idlest.first()).breakOff(Reason.PEER_FULL);
+        return true;
     }
 
     private void receive(Stream stream, long seq, long deadline, WireReader in) throws Malformed, Refused {

@@ -12,24 +12,31 @@ import org.hollowmere.node.Reactor;
 
 /** Opens the destinations that speak in byte streams and datagrams, and bounds what they use together. */
 public final class ByteDestinations {
+    private static final int LEFT_FOR_OTHERS_ONE_IN = 8;
+
     private final Opener router;
     private final Reactor reactor;
     private final RandomGenerator random;
     private final boolean isPartitioned;
     private final int socketsOfPart;
+    private final int socketsOfOneThatShares;
     private final Quota quota;
-    private final FairPool<ByteStream> calls;
+    private final FairPool<ByteDestination> calls;
 
     public ByteDestinations(Opener router, Reactor reactor, RandomGenerator random) {
-        this(router, reactor, random, LocalPorts.MAX_SOCKETS, LocalMemory.SHIPPED, RouterConfig.SHARED_MEMORY);
+        this(router, reactor, random, LocalMemory.SHIPPED.sockets(), LocalMemory.SHIPPED, RouterConfig.SHARED_MEMORY);
     }
 
     /** With a limit on addresses, each has sockets and memory of its own, and only throwaways share. */
     public ByteDestinations(
             Opener router, Reactor reactor, RandomGenerator random, int sockets, LocalMemory memory, int maxAddresses) {
         isPartitioned = maxAddresses != RouterConfig.SHARED_MEMORY;
-        socketsOfPart = sockets / (maxAddresses + 1);
-        quota = Quota.forRouter(socketsOfPart, memory.byteStreamWindows());
+        int shared = isPartitioned ? sockets / Math.max(maxAddresses + 1, Quota.ROUTER_SHARES) : sockets;
+        socketsOfPart = (sockets - shared) / Math.max(1, maxAddresses);
+        // An operator who lets addresses share has accepted that filling one may show at another.
+        socketsOfOneThatShares =
+                isPartitioned ? shared / Quota.ROUTER_SHARES : shared - shared / LEFT_FOR_OTHERS_ONE_IN;
+        quota = Quota.forRouter(shared, memory.byteStreamWindows());
         calls = new FairPool<>(reactor::now, quota.maxStreams());
         this.router = router;
         this.reactor = reactor;
@@ -38,8 +45,10 @@ public final class ByteDestinations {
 
     /** Opens a published destination, which others can look up. */
     public ByteDestination publish(Seed keys, ByteDestination.Listener listener) throws Refused {
-        Quota own = isPartitioned ? Quota.fixed(socketsOfPart, StreamPartitions.WINDOW_BYTES) : quota.forDestination();
-        FairPool<ByteStream> pool = isPartitioned ? new FairPool<>(reactor::now, own.maxStreams()) : calls;
+        Quota own = isPartitioned
+                ? Quota.fixed(socketsOfPart, StreamPartitions.WINDOW_BYTES)
+                : quota.forDestination(socketsOfOneThatShares);
+        FairPool<ByteDestination> pool = isPartitioned ? new FairPool<>(reactor::now, own.maxStreams()) : calls;
         return new ByteDestination(router, keys, true, listener, own, pool.group(), reactor);
     }
 
@@ -50,7 +59,7 @@ public final class ByteDestinations {
                 newKeys(),
                 false,
                 new ByteDestination.Listener() {},
-                quota.forDestination(),
+                quota.forDestination(socketsOfOneThatShares),
                 calls.group(),
                 reactor);
     }

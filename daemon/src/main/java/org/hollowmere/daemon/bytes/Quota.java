@@ -3,11 +3,10 @@ package org.hollowmere.daemon.bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one destination's byte streams may use together. The router has a limit too, but several times as high, so that
+ * What one destination's byte streams may use together. The router has a limit too, but a higher one, so that
  * an attacker who exhausts one destination neither harms another nor learns that the two share a router.
  */
 final class Quota {
-    static final int MAX_STREAMS = 4096;
     static final int MAX_WIDENING = 16 << 20;
 
     /** The fastest stream leaves this much for others. */
@@ -35,25 +34,17 @@ final class Quota {
     static Quota forRouter(int sockets, long memoryBytes) {
         int shares = Math.clamp(memoryBytes / (MAX_WIDENING / 2 + MAX_HELD_IN_FIRST_WINDOWS), 1, 2);
         int widening = Math.clamp(memoryBytes / shares - MAX_HELD_IN_FIRST_WINDOWS, MAX_WIDENING / 2, MAX_WIDENING);
-        return new Quota(
-                null,
-                Math.min(sockets, ROUTER_SHARES * MAX_STREAMS),
-                shares * widening,
-                shares * MAX_HELD_IN_FIRST_WINDOWS);
+        return new Quota(null, sockets, shares * widening, shares * MAX_HELD_IN_FIRST_WINDOWS);
     }
 
     /** For a destination that shares nothing. Less memory narrows its windows, which costs speed and resets nobody. */
     static Quota fixed(int sockets, long memoryBytes) {
         int maxWidening = Math.clamp(memoryBytes - MAX_HELD_IN_FIRST_WINDOWS, 0, MAX_WIDENING);
-        return new Quota(null, Math.min(sockets, MAX_STREAMS), maxWidening, MAX_HELD_IN_FIRST_WINDOWS);
+        return new Quota(null, sockets, maxWidening, MAX_HELD_IN_FIRST_WINDOWS);
     }
 
-    Quota forDestination() {
-        return new Quota(
-                this,
-                maxStreams / ROUTER_SHARES,
-                maxWidening / (maxHeld / MAX_HELD_IN_FIRST_WINDOWS),
-                MAX_HELD_IN_FIRST_WINDOWS);
+    Quota forDestination(int sockets) {
+        return new Quota(this, sockets, maxWidening / (maxHeld / MAX_HELD_IN_FIRST_WINDOWS), MAX_HELD_IN_FIRST_WINDOWS);
     }
 
     int maxStreams() {

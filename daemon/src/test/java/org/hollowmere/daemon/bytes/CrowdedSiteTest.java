@@ -25,15 +25,7 @@ class CrowdedSiteTest {
     void aVisitorWhoTakesEveryPlaceLosesThemToOthers() throws Refused {
         var router = new ByteDestinations(
                 bench.network, bench.reactor, new SplittableRandom(Seeds.of(2)), SOCKETS, LocalMemory.SHIPPED, 0);
-        Address site = router.publish(router.newKeys(), new ByteDestination.Listener() {
-                    @Override
-                    public void onCall(ByteStream call) {
-                        calls.add(call);
-                        call.accept();
-                    }
-                })
-                .destination()
-                .address();
+        Address site = siteOn(router);
         ByteStream early = visit(bench.byteDestinations.throwaway(), site, 1);
         ByteDestination greedy = bench.byteDestinations.throwaway();
         for (int i = 0; i < 32; i++) visit(greedy, site, 32);
@@ -44,19 +36,26 @@ class CrowdedSiteTest {
     }
 
     @Test
+    void aSiteTakesMostOfTheDescriptorsAndThenRefusesThoseWhoHavePlenty() throws Refused {
+        int sockets = Descriptors.spare("Max open files            20000                20000                files");
+        var router = new ByteDestinations(
+                bench.network, bench.reactor, new SplittableRandom(Seeds.of(2)), sockets, LocalMemory.SHIPPED, 0);
+        Address site = siteOn(router);
+
+        for (int i = 0; i < 3; i++) visit(bench.byteDestinations.throwaway(), site, 5_000);
+        ByteStream refused = visit(bench.byteDestinations.throwaway(), site, 2_000);
+
+        assertThat(calls).hasSizeBetween(15_000, sockets).noneMatch(ByteStream::isOverForWriting);
+        assertThat(refused.isOverForWriting()).isTrue();
+        assertThat(refused.isAccepted()).isFalse();
+    }
+
+    @Test
     void withALimitOnAddressesEachHasAFixedPartOfTheSockets() throws Refused {
         var router = new ByteDestinations(
                 bench.network, bench.reactor, new SplittableRandom(Seeds.of(2)), 64, LocalMemory.SHIPPED, 3);
         for (int neighbour = 0; neighbour < 3; neighbour++) {
-            Address site = router.publish(router.newKeys(), new ByteDestination.Listener() {
-                        @Override
-                        public void onCall(ByteStream call) {
-                            calls.add(call);
-                            call.accept();
-                        }
-                    })
-                    .destination()
-                    .address();
+            Address site = siteOn(router);
             visit(bench.byteDestinations.throwaway(), site, 32);
         }
 
@@ -88,6 +87,18 @@ class CrowdedSiteTest {
             bench.reactor.runFor(500);
         }
         return credit;
+    }
+
+    private Address siteOn(ByteDestinations router) throws Refused {
+        return router.publish(router.newKeys(), new ByteDestination.Listener() {
+                    @Override
+                    public void onCall(ByteStream call) {
+                        calls.add(call);
+                        call.accept();
+                    }
+                })
+                .destination()
+                .address();
     }
 
     private ByteStream visit(ByteDestination visitor, Address site, int times) throws Refused {

@@ -18,7 +18,7 @@ class ReceiveWindowTest {
     private final TestReactor reactor = new TestReactor();
 
     private final Quota router = Quota.forRouter(Integer.MAX_VALUE, Long.MAX_VALUE);
-    private final Quota quota = router.forDestination();
+    private final Quota quota = router.forDestination(Integer.MAX_VALUE);
 
     @Test
     void allWindowsTogetherStayWithinTheQuotaAndReleaseIt() throws Exception {
@@ -38,7 +38,7 @@ class ReceiveWindowTest {
     void oneDestinationCannotShrinkAnothersWindowsButManyReachTheRoutersLimit() throws Exception {
         long widening = 0;
         for (int destination = 0; destination < 20; destination++) {
-            Quota own = router.forDestination();
+            Quota own = router.forDestination(Integer.MAX_VALUE);
             for (int i = 0; i < 20; i++) {
                 int window = widen(new ReceiveWindow(own, reactor));
                 if (destination == 1 && i == 0) assertThat(window).isEqualTo(ReceiveWindow.WIDEST);
@@ -132,9 +132,9 @@ class ReceiveWindowTest {
     @Test
     void withTheShippedHeapOneDestinationCannotExhaustTheRouter() {
         Quota shipped = Quota.forRouter(Integer.MAX_VALUE, LocalMemory.SHIPPED.byteStreamWindows());
-        shipped.forDestination().hold(Quota.MAX_HELD_IN_FIRST_WINDOWS + ReceiveWindow.FIRST);
+        shipped.forDestination(Integer.MAX_VALUE).hold(Quota.MAX_HELD_IN_FIRST_WINDOWS + ReceiveWindow.FIRST);
 
-        assertThat(shipped.forDestination().isOverbooked()).isFalse();
+        assertThat(shipped.forDestination(Integer.MAX_VALUE).isOverbooked()).isFalse();
     }
 
     @Test

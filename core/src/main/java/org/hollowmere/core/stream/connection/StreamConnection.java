@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream.connection;
 
 import java.util.List;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.LeaseSet;
@@ -35,6 +36,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.PathConflicts;
+import org.hollowmere.core.tunnel.client.Tunnel;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,7 @@ final class StreamConnection
     private final LookupPacer lookups;
 
     private final Timer timer;
+    private final OpenStreams.Entry entry;
     private final long began;
     private Admission.Account admission;
     private Place place;
@@ -115,6 +118,7 @@ final class StreamConnection
         this.boundAt = began;
         StreamPlaces places = accepted ? context.streamTable().acceptedPlaces : context.streamTable().connectedPlaces;
         this.place = places.placeFor(this);
+        this.entry = context.streamTable().add(this);
         weigh();
     }
 
@@ -190,7 +194,7 @@ final class StreamConnection
         admission.onAccepted(message.data().length);
         place.onUsed();
         long seq = sendBuffer.add(message);
-        if (streamSender != null && place.isSold()) reserveGrowth(streamSender);
+        if (streamSender != null && place.isShortOfRoom()) reserveGrowth(streamSender);
         countBacklog();
         return seq;
     }
@@ -348,10 +352,15 @@ final class StreamConnection
     /** With no message under way, it needs nothing that it has learnt of its routes, and can start over as a new one does. */
     @Override
     public void shrink() {
-        if (ended || !sendBuffer.isEmpty() || !place.isReclaimable()) return;
+        if (!sendBuffer.isEmpty()) return;
         sendBuffer.shrink();
         if (streamSender != null) streamSender.shrink();
         weigh();
+    }
+
+    @Override
+    public int weightBeyondMessages() {
+        return streamSender == null ? 0 : streamSender.weight() - streamSender.weightToCome();
     }
 
     @Override
@@ -368,6 +377,15 @@ final class StreamConnection
     void onTunnelsChanged() {
         if (race != null && race.onTunnelsChanged()) wake();
         if (!ended && (streamSender == null ? !sendBuffer.isEmpty() : streamSender.onTunnelsChanged())) wake();
+    }
+
+    /** Whether a change of our tunnels can concern it only through {@link #tunnelsOfPeer}. */
+    boolean isIdle() {
+        return sendBuffer.isEmpty() && (streamSender == null || streamSender.isIdle());
+    }
+
+    Set<Tunnel.Inbound> tunnelsOfPeer() {
+        return streamSender == null ? Set.of() : streamSender.tunnelsOfPeer();
     }
 
     /** Without any receipt yet, it is light for one message. */
@@ -427,14 +445,18 @@ final class StreamConnection
      * for messages therefore holds that growth in advance: it can make a message wait, which a place cannot.
      */
     private void reserveGrowth(StreamSender sender) {
-        sendBuffer.reserve(place.excess(weight()) + sender.weightToCome());
+        sendBuffer.reserve(excess(weight()) + sender.weightToCome());
         weigh();
     }
 
     private void weigh() {
         if (forgotten) return;
         int weight = weight();
-        place.weigh(weight - Math.min(sendBuffer.reserved(), place.excess(weight)));
+        place.weigh(weight - Math.min(sendBuffer.reserved(), excess(weight)));
+    }
+
+    private static int excess(int weight) {
+        return Math.max(0, weight - Place.ORDINARY_WEIGHT);
     }
 
     private int weight() {
@@ -468,7 +490,7 @@ final class StreamConnection
         if (after > before || sendBuffer.bytesAcknowledged() > acknowledged)
             context.admission().onArrived();
         if (after > before) sender.onDelivered();
-        if (after > before || fate == Fate.NEW) place.onUsed();
+        if (!ended && (after > before || fate == Fate.NEW)) place.onUsed();
         if (cloves.renewal() != null) onRenewal(sender, cloves.renewal());
         lookups.onPeerHeard();
         wake();
@@ -550,6 +572,7 @@ final class StreamConnection
             return;
         }
 
+        if (entry.unpark() && streamSender != null) streamSender.onTunnelsChanged();
         if (env.now() >= givesUpAt()) abort(whyGivingUp());
         if (sendBuffer.delivered() >= MAX_MESSAGES
                 || (streamSender != null && streamSender.session().isNearlyOutOfCounters())) {
@@ -615,6 +638,7 @@ final class StreamConnection
         race = null;
         List<SendBuffer.Failure> failures = sendBuffer.failAll(neverHandedOver);
         receiveBuffer.clear(env.now());
+        entry.remove();
         context.streamTable().onEnded(this);
         context.sendBudget().onEnded(this);
         admission.close();

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Reason;
@@ -22,14 +21,13 @@ import org.hollowmere.core.tunnel.cell.Lease;
 
 /** A destination's streams: the open ones, and ended ones that linger to repeat END. */
 final class StreamTable {
-    /** Among more streams than this, abandoned ones time out quickly. */
-    private static final int MANY = 1_024;
+    private static final double FILLING = 3 / 4.0;
 
     private record Router(Address address, int slot) {}
 
     private record Found(long incarnation, List<Lease> leases) {}
 
-    private final LinkedHashSet<StreamConnection> open = new LinkedHashSet<>(2);
+    private final OpenStreams open;
     private final LinkedHashSet<StreamConnection> lingering = new LinkedHashSet<>(2);
     private final ExpiringMap<Router, Found> lastFound;
     private final ExpiringMap<Address, SlotRotation> rotations;
@@ -49,26 +47,31 @@ final class StreamTable {
         Timers timers = env.timers();
         this.rotations = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
         this.lastFound = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
-        this.acceptedPlaces = new AcceptedPlaces(timers, env.random(), memory);
-        this.connectedPlaces =
-                new StreamPlaces(timers, memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
-        this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, new SharedBuffer(0), Occupant::forget);
+        this.open = new OpenStreams(timers);
+        this.acceptedPlaces = new AcceptedPlaces(timers, env.random(), memory.open);
+        this.connectedPlaces = new StreamPlaces(timers, memory.open, stream -> stream.abort(Reason.PEER_FULL));
+        this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, Occupant::forget);
     }
 
+    /** If so, abandoned streams should time out quickly. */
     boolean isFilling() {
-        return count() > MANY;
+        return acceptedPlaces.isFull(FILLING);
     }
 
     int count() {
-        return open.size();
+        return open.count();
     }
 
     List<StreamConnection> open() {
-        return List.copyOf(open);
+        return open.all();
     }
 
-    void add(StreamConnection stream) {
-        open.add(stream);
+    OpenStreams.Entry add(StreamConnection stream) {
+        return open.add(stream);
+    }
+
+    void onTunnelsChanged() {
+        open.onTunnelsChanged();
     }
 
     void awaitLookup(StreamConnection stream) {
@@ -104,10 +107,9 @@ final class StreamTable {
     }
 
     void onEnded(StreamConnection stream) {
-        open.remove(stream);
         Set<StreamConnection> waiting = awaitingLookup.get(stream.peer());
         if (waiting != null && waiting.remove(stream) && waiting.isEmpty()) awaitingLookup.remove(stream.peer());
-        acceptedPlaces.onEnded(stream);
+        acceptedPlaces.cancelNotice(stream);
         lingering.add(stream);
     }
 

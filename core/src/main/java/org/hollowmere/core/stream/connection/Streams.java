@@ -65,7 +65,7 @@ public final class Streams implements Tunnels.Listener {
     public Stream connect(Address peer) throws Refused {
         if (closed) throw new Refused(Reason.STREAM_CLOSED);
         if (!context.streamTable().connectedPlaces.requestRoom()) throw new Refused(Reason.NO_CAPACITY);
-        return add(peer, false);
+        return new StreamConnection(context, peer, false);
     }
 
     /** What has kept messages waiting in the last few seconds, if anything has. */
@@ -126,23 +126,14 @@ public final class Streams implements Tunnels.Listener {
         context.scheduler().resume();
     }
 
-    /**
-     * Visits every stream, which is costly. Tunnels change only a few times a minute, and simultaneous changes share a
-     * pass.
-     */
+    /** Simultaneous changes share a pass. */
     private void reviewRoutes() {
-        context.streamTable().open().forEach(StreamConnection::onTunnelsChanged);
+        context.streamTable().onTunnelsChanged();
         context.scheduler().resume();
     }
 
     public SendScheduler scheduler() {
         return context.scheduler();
-    }
-
-    private StreamConnection add(Address peer, boolean accepted) {
-        var stream = new StreamConnection(context, peer, accepted);
-        context.streamTable().add(stream);
-        return stream;
     }
 
     private final class IncomingStreams implements SessionManager.Acceptor {
@@ -189,9 +180,9 @@ public final class Streams implements Tunnels.Listener {
 
         @Override
         public SessionManager.Reader accept(GarlicSession session, Address peer, long incarnation) {
-            StreamConnection stream = add(peer, true);
+            var stream = new StreamConnection(context, peer, true);
             stream.adopt(session, incarnation);
-            context.streamTable().acceptedPlaces.onAccepted();
+            if (context.streamTable().acceptedPlaces.areClosedTo(peer)) stream.abort(Reason.PEER_FULL);
             context.env().tunnels().onStreamAccepted();
             return stream;
         }

@@ -1,22 +1,25 @@
 package org.hollowmere.core.stream.memory;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The places of the streams that peers opened. Addresses are free, and so is using a stream, so only proof of work can
- * tell a conversation from a flood. While the places are crowded, they are therefore sold.
+ * The places of the streams that peers opened. The last eighth is kept for peers that have few, so a handful of peers end
+ * nobody's stream. But addresses are free, and so is using a stream, so only proof of work can tell many conversations from a
+ * flood. While the places are crowded, they are therefore sold.
  *
  * <p>The streams that paid longest ago get a notice, and may renew at the price of a new stream. Newcomers take the
  * places of those that have not. Notices go out faster than places are sold, so no flood can renew them all.
  */
 public final class AcceptedPlaces extends StreamPlaces {
+    private static final double OPEN_TO_ALL = 7 / 8.0;
+
     /** Places are sold so slowly that replacing them all takes this long. */
     private static final double TURNOVER_SECONDS = 64;
 
@@ -28,55 +31,88 @@ public final class AcceptedPlaces extends StreamPlaces {
     private static final long REVIEW_MILLIS = 1_000;
     private static final int NOTICES_PER_SALE = 2;
 
-    /** A peer that holds more of the places than this gets no notice. */
+    /** A peer that holds more of the places than this can lose them without notice. */
     private static final double MOST_FOR_ONE_PEER = 1 / 16.0;
 
-    private final Timers timers;
     private final RandomGenerator random;
     private final Timer review;
-    private final Timer makingRoom;
+
+    /** The oldest first. Their streams are out of the {@link #order}, until they pay or are used while places are free. */
     private final LinkedHashMap<Occupant, Notice> notices = new LinkedHashMap<>(2);
+
     private long wantedUntil = Long.MIN_VALUE;
     private long soldUntil = Long.MIN_VALUE;
 
-    private static final class Notice {
-        final long nonce;
-        final long issuedAt;
-        long repeatAt;
+    private final class Notice {
+        final Occupant stream;
+        final long nonce = random.nextLong();
+        final long issuedAt = timers.now();
+        final Timer timer = timers.after(0, this::onTime);
 
-        Notice(long nonce, long issuedAt) {
-            this.nonce = nonce;
-            this.issuedAt = issuedAt;
-            this.repeatAt = issuedAt;
+        Notice(Occupant stream) {
+            this.stream = stream;
+        }
+
+        boolean hasRunOut() {
+            return timers.now() >= issuedAt + GRACE_MILLIS;
+        }
+
+        private void onTime() {
+            if (!hasRunOut()) {
+                stream.sendNotice(nonce);
+                timer.after(REPEAT_MILLIS);
+            } else if (timers.now() < issuedAt + NOTICE_LIFETIME_MILLIS) {
+                timer.at(issuedAt + NOTICE_LIFETIME_MILLIS);
+            } else {
+                renew(stream);
+            }
         }
     }
 
-    public AcceptedPlaces(Timers timers, RandomGenerator random, StreamMemory memory) {
-        super(timers, memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
-        this.timers = timers;
+    public AcceptedPlaces(Timers timers, RandomGenerator random, FairPool<Occupant> pool) {
+        super(timers, pool, stream -> stream.abort(Reason.PEER_FULL));
         this.random = random;
         this.review = timers.timer(this::review);
-        this.makingRoom = timers.timer(this::makeRoom);
     }
 
     @Override
     public boolean areSold() {
-        return isCrowded() || timers.now() < soldUntil;
-    }
-
-    @Override
-    void onOverdrawn() {
-        if (areSold() && !review.isSet()) review.after(0);
+        return isFull(CROWDED) || timers.now() < soldUntil;
     }
 
     public double soldPerSecond() {
-        return limit() / (double) Place.ORDINARY_WEIGHT / TURNOVER_SECONDS;
+        return limit / (double) Place.ORDINARY_WEIGHT / TURNOVER_SECONDS;
     }
 
+    /** For a newcomer whose address is not known yet. */
     @Override
     public boolean requestRoom() {
-        if (areSold() && !(isCrowded() && askLargerGroup())) onWanted();
+        if (areSold()) larger().filter(_ -> isFull(CROWDED)).orElse(this).onWanted();
+        makeRoom();
         return !isFull(FULL);
+    }
+
+    /** Whether the places that are left are kept for others. */
+    public boolean areClosedTo(Address peer) {
+        return isFull(OPEN_TO_ALL)
+                && FairPool.isPlenty(group.heldBy(peer) / Place.ORDINARY_WEIGHT, group.size())
+                && larger().isEmpty();
+    }
+
+    public void onStamp(Occupant stream, long stamp) {
+        Notice notice = notices.get(stream);
+        if (notice == null) return;
+        if (stream.buysPlace(notice.nonce, stamp)) {
+            renew(stream);
+        } else {
+            // At once, or a flood could raise the price after each notice and let it fall before the next.
+            stream.sendNotice(notice.nonce);
+        }
+    }
+
+    public void cancelNotice(Occupant stream) {
+        Notice notice = notices.remove(stream);
+        if (notice != null) notice.timer.cancel();
     }
 
     @Override
@@ -85,88 +121,36 @@ public final class AcceptedPlaces extends StreamPlaces {
         if (!review.isSet()) review.after(0);
     }
 
-    public void onAccepted() {
-        if (isFull(FULL)) makingRoom.after(0);
-    }
-
-    public void onStamp(Occupant stream, long stamp) {
-        Notice notice = notices.get(stream);
-        if (notice == null) return;
-        if (stream.buysPlace(notice.nonce, stamp)) {
-            onPaid(stream);
-        } else {
-            // At once, or a flood could raise the price after each notice and let it fall before the next.
-            stream.sendNotice(notice.nonce);
-        }
-    }
-
-    public void onPaid(Occupant stream) {
-        notices.remove(stream);
-        // Or a few payments would buy up the room for growth, which could then not be taken back.
-        if (isFull(FULL)) stream.shrink();
-        stream.place().onPaid();
-    }
-
-    public void onEnded(Occupant stream) {
-        notices.remove(stream);
-    }
-
-    /** Growth that cannot be taken back may end streams whose notice has not run out. Those that grew most go first. */
     @Override
-    List<Occupant> inOrderOfEviction(List<Occupant> ranked) {
-        var ordered = new ArrayList<>(ranked.stream().filter(this::mayLose).toList());
-        ranked.stream()
-                .filter(stream -> !mayLose(stream))
-                .sorted(Comparator.comparingLong(stream -> -stream.place().overdraft()))
-                .forEach(ordered::add);
-        return ordered;
+    @Nullable
+    Occupant nextToLose() {
+        Occupant first = order.first();
+        if (first != null && group.heldBy(first.peer()) > MOST_FOR_ONE_PEER * limit) return first;
+        Notice oldest = notices.isEmpty() ? null : notices.firstEntry().getValue();
+        return oldest != null && oldest.hasRunOut() ? oldest.stream : null;
+    }
+
+    private void renew(Occupant stream) {
+        cancelNotice(stream);
+        stream.place().putLast();
     }
 
     private void review() {
+        if (timers.now() >= wantedUntil || !areSold()) return;
         makeRoom();
-        notices.values().removeIf(notice -> timers.now() >= notice.issuedAt + NOTICE_LIFETIME_MILLIS);
-        boolean wanted = timers.now() < wantedUntil;
-        if (areSold()) issueNotices(wanted);
-        notices.forEach((stream, notice) -> {
-            if (timers.now() < notice.repeatAt || timers.now() > notice.issuedAt + GRACE_MILLIS) return;
-            notice.repeatAt = timers.now() + REPEAT_MILLIS;
-            stream.sendNotice(notice.nonce);
-        });
-        if (areSold() || !notices.isEmpty()) review.after(REVIEW_MILLIS);
-    }
-
-    /** Streams that have grown pay at once, and the others only if their places are wanted. */
-    private void issueNotices(boolean wanted) {
-        double perSecond = NOTICES_PER_SALE * soldPerSecond();
-        double window = perSecond * GRACE_MILLIS / 1000;
-        for (Occupant stream : inOrderOfEviction(ranked())) {
-            if (window <= 0 || perSecond <= 0) return;
-            // A light stream frees only part of a place, and a heavy one is renewed by one sale.
-            double places = Math.min(1, stream.place().weight() / (double) Place.ORDINARY_WEIGHT);
-            window -= places;
-            if (notices.containsKey(stream) || holdsTooMuch(stream)) continue;
-            if (!wanted && stream.place().overdraft() == 0) continue;
-            notices.put(stream, new Notice(random.nextLong(), timers.now()));
-            perSecond -= places;
-        }
-    }
-
-    private void makeRoom() {
-        if (!isFull(FULL)) return;
-        for (Occupant stream : ranked()) {
-            if (!isFull(AFTER_EVICTION)) return;
-            if (mayLose(stream)) stream.abort(Reason.PEER_FULL);
-        }
         // Or a flood could end its streams before their notices run out, and take all places again for nothing.
-        if (isFull(FULL) && timers.now() < wantedUntil) soldUntil = timers.now() + 2 * GRACE_MILLIS;
+        if (isFull(FULL)) soldUntil = timers.now() + 2 * GRACE_MILLIS;
+        issueNotices();
+        review.after(REVIEW_MILLIS);
     }
 
-    private boolean mayLose(Occupant stream) {
-        Notice notice = notices.get(stream);
-        return holdsTooMuch(stream) || (notice != null && timers.now() >= notice.issuedAt + GRACE_MILLIS);
-    }
-
-    private boolean holdsTooMuch(Occupant stream) {
-        return heldBy(stream.peer()) > MOST_FOR_ONE_PEER * limit();
+    private void issueNotices() {
+        double perSecond = NOTICES_PER_SALE * soldPerSecond();
+        double most = Math.min(notices.size() + perSecond, perSecond * GRACE_MILLIS / 1000);
+        for (Occupant stream; notices.size() < most && (stream = order.first()) != null; ) {
+            cancelNotice(stream);
+            stream.place().leaveOrder();
+            notices.put(stream, new Notice(stream));
+        }
     }
 }

@@ -9,6 +9,9 @@ public interface Occupant extends Stream {
     /** Gives back what it can do without. */
     void shrink();
 
+    /** Its weight, less what the messages under way can honestly have added. */
+    int weightBeyondMessages();
+
     /** Drops a stream that has ended, and was lingering. */
     void forget();
 

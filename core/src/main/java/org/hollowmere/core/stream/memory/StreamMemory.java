@@ -15,10 +15,6 @@ public final class StreamMemory {
     static final double UNDER_HALF = 15 / 32.0;
 
     public final FairPool<Occupant> open;
-
-    /** The part of {@link #open} that streams have grown by without paying. */
-    public final SharedBuffer overdrafts;
-
     public final FairPool<Occupant> lingering;
     public final FairPool<Occupant> sending;
     public final FairPool<Reassembly> receiving;
@@ -39,7 +35,6 @@ public final class StreamMemory {
     /** One kind of a destination's streams may take the fraction {@code share} of the {@code state}. */
     StreamMemory(Timers timers, long state, long messages, long handshakes, long loans, double share) {
         this.open = new FairPool<>(timers::now, state - state / 16, share);
-        this.overdrafts = new SharedBuffer(open.capacity());
         this.lingering = new FairPool<>(timers::now, state / 16, share);
         long destinations = (long) (1 / share);
         this.overflow = new FairPool<>(timers, destinations * OverflowMemory.MOST_BYTES);

@@ -20,6 +20,9 @@ public final class StreamPartitions {
     /** Two directions at a destination's highest limit, and as much again as one of them for its streams and handshakes. */
     private static final long SMALLEST_PART = WINDOW_BYTES + 3L * MemoryBudget.HIGHEST_LIMIT;
 
+    /** Twice what a destination's replay caches can grow to, since one holder gets half. */
+    private static final long MOST_FOR_HANDSHAKES = 44 << 20;
+
     /** What its callers may take of a part's streams. The rest is for those that it opens. */
     private static final double SHARE_OF_ONE_KIND = 7 / 8.0;
 
@@ -63,7 +66,7 @@ public final class StreamPartitions {
 
     /** No crowd can call an unpublished destination. */
     private static long commonStreamBytes(MemoryPlan plan) {
-        return Math.min(plan.bytes(Use.STREAMS) / 2, plan.heapBytes() / 18);
+        return Math.clamp(plan.heapBytes() / 18, plan.bytes(Use.STREAMS) / 7, plan.bytes(Use.STREAMS) / 2);
     }
 
     public StreamMemory forUnpublished() {
@@ -76,7 +79,8 @@ public final class StreamPartitions {
         if (open >= parts) throw new Refused(Reason.NO_CAPACITY);
         long mostUsable = 2L * MemoryBudget.HIGHEST_LIMIT + OverflowMemory.MOST_BYTES;
         long messages = Math.min(partBytes * 3 / 4, mostUsable);
-        long rest = partBytes - messages;
-        return new StreamMemory(timers, rest * 3 / 4, messages, rest / 4, loansOfPart, SHARE_OF_ONE_KIND);
+        long handshakes = Math.min((partBytes - messages) / 4, MOST_FOR_HANDSHAKES);
+        return new StreamMemory(
+                timers, partBytes - messages - handshakes, messages, handshakes, loansOfPart, SHARE_OF_ONE_KIND);
     }
 }

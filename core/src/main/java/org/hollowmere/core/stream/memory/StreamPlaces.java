@@ -1,65 +1,76 @@
 package org.hollowmere.core.stream.memory;
 
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
-import java.util.function.Supplier;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
-import org.hollowmere.core.flow.SharedBuffer;
+import org.hollowmere.core.flow.WeightedLru;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The memory for the state of one kind of a destination's streams, within its share of a pool. A peer can make a
- * stream many times as large as usual, so they are weighed and not counted.
+ * The memory for the state of one kind of a destination's streams, within its share of a pool.
  *
- * <p>Newcomers never pass a bound. In a pool that is short, a group stops at a multiple of what is free, as with
- * Choudhury and Hahne's dynamic thresholds, so smaller groups still find room. Growth can pass a bound. It is then taken
- * back from the streams that can do without it, and only after that do any lose their place.
+ * <p>Newcomers are admitted by count, at {@link Place#ORDINARY_WEIGHT} each, so no growth keeps one out. In a pool that is
+ * short, a group stops at a multiple of what is free, as with Choudhury and Hahne's dynamic thresholds, so smaller groups
+ * still find room.
+ *
+ * <p>A peer can make a stream many times as large as that, so streams are weighed too. Growth past the bound is taken back
+ * from those that can do without it, and only after that do any lose their place.
  */
 public sealed class StreamPlaces permits AcceptedPlaces {
-    /** Newcomers leave the rest for open streams to grow into. */
     static final double FULL = 63 / 64.0;
+    static final double CROWDED = 15 / 16.0;
 
-    static final double AFTER_EVICTION = 62 / 64.0;
-
-    private static final double CROWDED = 15 / 16.0;
-
-    /** Shrinking must free a batch too, or each small growth would visit every stream. */
     private static final double AFTER_SHRINKING = 127 / 128.0;
 
-    private final Timers timers;
-    private final FairPool<Occupant>.Group group;
-    private final long limit;
-    private final SharedBuffer overdrafts;
-    private final SharedBuffer.Account ownOverdrafts;
+    final Timers timers;
+    final FairPool<Occupant>.Group group;
+    final long limit;
+    final WeightedLru<Occupant> order;
+
+    private final FairPool<Occupant> pool;
     private final Consumer<Occupant> evict;
     private final Timer reclaiming;
     private final Timer givingWay;
 
     /** {@code evict} must release the stream's place. The stream may be another destination's. */
-    public StreamPlaces(Timers timers, FairPool<Occupant> pool, SharedBuffer overdrafts, Consumer<Occupant> evict) {
+    public StreamPlaces(Timers timers, FairPool<Occupant> pool, Consumer<Occupant> evict) {
         this.timers = timers;
+        this.pool = pool;
         this.group = pool.group();
         this.limit = pool.groupLimit();
-        this.overdrafts = overdrafts;
-        this.ownOverdrafts = overdrafts.open();
+        this.order = new WeightedLru<>(timers::now);
         this.evict = evict;
         this.reclaiming = timers.timer(this::reclaim);
-        this.givingWay = timers.timer(this::giveWay);
+        this.givingWay = timers.timer(this::makeRoom);
     }
 
+    /** If all places are taken, the newcomer gets that of another. */
     public Place placeFor(Occupant stream) {
-        return new Place(timers, this, group.holding(stream.peer(), stream));
+        if (!requestRoom()) makeRoom();
+        return new Place(this, group.holding(stream.peer(), stream), order.entry(stream));
     }
 
     /** Whether there is room for a newcomer. If there is little, a larger group is asked for more. */
     public boolean requestRoom() {
-        if (!isCrowded()) return true;
-        askLargerGroup();
+        if (!isFull(CROWDED)) return true;
+        larger().ifPresent(StreamPlaces::onWanted);
         return false;
+    }
+
+    /** Whether it has so many of the places that it could have now: its limit, or fewer if the pool is short. */
+    public boolean isFull(double fraction) {
+        return exceeds(
+                fraction, (long) group.size() * Place.ORDINARY_WEIGHT, (long) pool.size() * Place.ORDINARY_WEIGHT);
+    }
+
+    boolean areHeavy() {
+        return exceeds(CROWDED, group.held(), pool.held());
     }
 
     /** Whether places now go to those who pay, rather than to those who use them. */
@@ -67,79 +78,62 @@ public sealed class StreamPlaces permits AcceptedPlaces {
         return false;
     }
 
-    /** A stream has grown beyond what it paid for. */
-    void onOverdrawn() {}
-
     /** Newcomers want some of these places. */
     void onWanted() {
         if (isFull(FULL) && !givingWay.isSet()) givingWay.after(0);
     }
 
-    /** Returns false if no group of the pool holds clearly more than this one. */
-    boolean askLargerGroup() {
-        FairPool<Occupant>.Group largest = group.pool().largest();
-        if (largest == null || CROWDED * largest.held() <= group.held()) return false;
-        largest.anyHolder().place().places().onWanted();
-        return true;
+    /** Those of the pool's largest group, if it has clearly more places than this one. */
+    Optional<StreamPlaces> larger() {
+        return pool.groupsBy(FairPool.Group::size).stream()
+                .findFirst()
+                .filter(largest -> CROWDED * largest.size() > group.size())
+                .map(largest -> largest.nextHolder().place().places());
     }
 
-    long limit() {
-        return limit;
+    /** Null if none may lose its place now. */
+    @Nullable
+    Occupant nextToLose() {
+        return order.first();
     }
 
-    long heldBy(Address peer) {
-        return group.heldBy(peer);
+    void makeRoom() {
+        for (Occupant stream; isFull(FULL) && (stream = nextToLose()) != null; ) evict.accept(stream);
     }
 
-    /** The idlest first. It sorts them all. */
-    List<Occupant> ranked() {
-        return group.overdue();
-    }
-
-    List<Occupant> inOrderOfEviction(List<Occupant> ranked) {
-        return ranked;
-    }
-
-    /** Whether it holds so much of what it could have now: its limit, or less if the pool is short. */
-    boolean isFull(double fraction) {
-        // Growth costs a flood nothing, so that of other groups must not keep newcomers from this one.
-        long taken = group.pool().held() - overdrafts.used() + ownOverdrafts.held();
-        double free = FULL * group.pool().capacity() - taken;
-        return group.held() > fraction * Math.min((double) limit, group.held() + free);
-    }
-
-    boolean isCrowded() {
-        return isFull(CROWDED);
-    }
-
-    void addOverdraft(long bytes) {
-        ownOverdrafts.add(bytes);
-    }
-
-    void onGrown() {
+    void onWeighed() {
         if ((isOver(1) || isPoolOver(1)) && !reclaiming.isSet()) reclaiming.after(0);
     }
 
-    private void giveWay() {
-        evictWhile(this::isFull, AFTER_EVICTION, ranked());
+    private boolean exceeds(double fraction, long own, long ofPool) {
+        return own > Math.max(0, fraction * Math.min((double) limit, own + FULL * pool.capacity() - ofPool));
     }
 
     private void reclaim() {
-        reclaim(this::isOver, group::holders, group::overdue);
-        reclaim(this::isPoolOver, group.pool()::holders, group::overdueInPool);
+        reclaim(this::isOver, List.of(group));
+        reclaim(this::isPoolOver, pool.groupsBy(each -> each.held() - (long) each.size() * Place.ORDINARY_WEIGHT));
     }
 
-    /** Frees a batch, since ranking all streams is costly. */
-    private void reclaim(DoublePredicate isOver, Supplier<List<Occupant>> all, Supplier<List<Occupant>> ranked) {
+    /**
+     * Only streams with messages under way cannot shrink, and those have reserved their growth. So it takes an attack to
+     * reach the sort.
+     */
+    private void reclaim(DoublePredicate isOver, List<FairPool<Occupant>.Group> groups) {
         if (!isOver.test(1)) return;
-        all.get().forEach(Occupant::shrink);
-        if (isOver.test(AFTER_SHRINKING)) evictWhile(isOver, FULL, inOrderOfEviction(ranked.get()));
-    }
-
-    private void evictWhile(DoublePredicate isOver, double fraction, List<Occupant> inOrder) {
-        for (Iterator<Occupant> next = inOrder.iterator(); next.hasNext() && isOver.test(fraction); ) {
-            evict.accept(next.next());
+        for (FairPool<Occupant>.Group each : groups) {
+            for (int left = each.size(); left > 0; left--) {
+                Occupant stream = each.nextHolder();
+                if (stream.place().isOverweight()) stream.shrink();
+                if (!isOver.test(AFTER_SHRINKING)) return;
+            }
         }
+        Iterator<Occupant> heaviestFirst = groups.stream()
+                .flatMap(each -> each.holders().stream())
+                .filter(stream -> stream.place().isOverweight())
+                .sorted(Comparator.comparingInt(stream -> -stream.weightBeyondMessages()))
+                .toList()
+                .iterator();
+        while (heaviestFirst.hasNext() && isOver.test(FULL)) evict.accept(heaviestFirst.next());
     }
 
     private boolean isOver(double fraction) {
@@ -147,6 +141,6 @@ public sealed class StreamPlaces permits AcceptedPlaces {
     }
 
     private boolean isPoolOver(double fraction) {
-        return group.pool().held() > fraction * group.pool().capacity();
+        return pool.held() > fraction * pool.capacity();
     }
 }

@@ -64,6 +64,10 @@ final class ProbeTimer {
         return env.now() - lastHeard;
     }
 
+    boolean isIdle() {
+        return !due && pushAt == Timers.NEVER && silentMillis() >= ACTIVE_MILLIS;
+    }
+
     long peerGoneAt() {
         return peerGoneAt;
     }

@@ -2,7 +2,9 @@ package org.hollowmere.core.stream.send;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
@@ -104,6 +106,15 @@ public final class ReplyLeases {
     /** The offered tunnels that have left service. */
     List<Tunnel.Inbound> gone() {
         return offered.stream().filter(tunnel -> !tunnel.isInService()).toList();
+    }
+
+    /** The offered tunnels. If the peer can do with {@code anyOne}, only the one that should last longest. */
+    Set<Tunnel.Inbound> toWatch(boolean anyOne) {
+        if (!anyOne || offered.isEmpty()) return Set.copyOf(offered);
+        return Set.of(Collections.max(
+                offered,
+                Comparator.comparing(Tunnel.Inbound::isInService)
+                        .thenComparingLong(tunnel -> tunnel.lease().expiresAt())));
     }
 
     boolean isAllGone() {

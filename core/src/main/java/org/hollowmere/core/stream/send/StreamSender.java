@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream.send;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.CongestionWindow;
@@ -29,6 +30,7 @@ import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.PathConflicts;
+import org.hollowmere.core.tunnel.client.Tunnel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -399,6 +401,16 @@ public final class StreamSender implements Sender {
         lossDetector.giveUpOn(route::equals);
         if (route.strikes(env.now()) > 1 || routes.choose(Need.ROOM, null) == null) refresh.request();
         writer.repeatHandshakeIf(true);
+    }
+
+    /** Whether nothing is in flight or waits for a route, and no ACK is so recent that it may have to be sent again. */
+    public boolean isIdle() {
+        return !lossDetector.isAwaiting() && retryAt == Timers.NEVER && probeTimer.isIdle();
+    }
+
+    /** While it is idle, it sends no leases until one of these has left service. */
+    public Set<Tunnel.Inbound> tunnelsOfPeer() {
+        return replyLeases.toWatch(responder);
     }
 
     /** Returns whether the stream needs to be woken. */
