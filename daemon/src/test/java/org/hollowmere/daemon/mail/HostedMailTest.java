@@ -817,6 +817,22 @@ class HostedMailTest extends MailStories {
         assertThat(texts()).containsExactly("unread", "new");
     }
 
+    @Test
+    void aRevokedTokenCannotFillTheDisksWithKeys() throws Exception {
+        try (var hosts = new GroupClient(network.join(), new MailFormat(firstHosts.group()), firstHosts, List.of())) {
+            Revocation.publish(group.root, "tenant", hosts, Duration.ofMinutes(1));
+        }
+        awaitSameRecords();
+
+        assertThatThrownBy(() -> {
+                    for (int count = 1; count <= 3; count++) {
+                        var name = new Storage.Name(Storage.Section.KEYS, new Position(start / 1000, 1, count));
+                        store.storage().write(List.of(new Storage.Item(name, 0, new byte[Storage.MAX_BYTES])));
+                    }
+                })
+                .hasMessageContaining("revoked");
+    }
+
     private StorageFailure.Kind whyProbeFails() {
         return catchThrowableOfType(StorageFailure.class, store.storage()::probe)
                 .kind();

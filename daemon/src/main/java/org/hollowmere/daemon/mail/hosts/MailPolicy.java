@@ -20,6 +20,7 @@ import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Refusal.Reason;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,10 @@ public final class MailPolicy implements Policy {
     /** For keys, notes and tombstones, besides a multiple of the quota. */
     private static final long UPKEEP_BYTES = 64 << 20;
 
+    /** For what a reader writes before it erases: the pins of a page, and the keys of some acks. */
+    private static final long REVOKED_SLACK_BYTES = 1 << 20;
+
+    private static final int UPKEEP_PER_MAIL = 4;
     private static final long KEPT_FREE_BYTES = 4 << 20;
 
     private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
@@ -46,6 +51,9 @@ public final class MailPolicy implements Policy {
 
     private final MailFormat format;
     private final long hostQuota;
+    /** The least {@link #burdenOf} that each revoked tenant has had during this run. It is used under the disk's lock. */
+    private final Map<Tag, Long> leastBurdens = new HashMap<>();
+
     private volatile @Nullable RpcTransport network;
     /** Asking the router for the time wakes its thread, so that is done once for all the records of a write. */
     private volatile @Nullable Write lastWrite;
@@ -112,17 +120,33 @@ public final class MailPolicy implements Policy {
     }
 
     /** A reader also writes back mail that only one host has. */
-    private static Optional<Refusal> forUpkeep(Entry entry, Grant grant, Holdings holdings) throws IOException {
+    private Optional<Refusal> forUpkeep(Entry entry, Grant grant, Holdings holdings) throws IOException {
         boolean isMail = entry.account().equals(MailFormat.account(grant.tenant(), true));
-        if (isMail && isRevoked(grant, holdings) && holdings.holding(entry.id()).isAbsent())
-            return refuse(Reason.NOT_ALLOWED);
         long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepBytes(grant);
         // These take the place of a record, and so make room.
         boolean replaces = entry.kind() != RecordType.SEALED.ordinal()
                 && !holdings.holding(entry.id()).isAbsent();
+        if (!replaces && isRevoked(grant, holdings) && !windsDown(entry, grant, isMail, holdings))
+            return refuse(Reason.NOT_ALLOWED);
         return replaces || holdings.bytesOf(entry.account()) + entry.size() <= limit
                 ? Optional.empty()
                 : refuse(Reason.QUOTA);
+    }
+
+    /** A revoked tenant may write only what the mail that it erases pays for. */
+    private boolean windsDown(Entry entry, Grant grant, boolean isMail, Holdings holdings) throws IOException {
+        if (isMail)
+            return holdings.record(entry.id())
+                    .filter(held -> held.length >= entry.bytes().length)
+                    .isPresent();
+        long burden = burdenOf(grant, holdings);
+        return burden + entry.size() <= leastBurdens.merge(entry.account(), burden, Math::min) + REVOKED_SLACK_BYTES;
+    }
+
+    /** What a tenant's records may take once all its mail has been read. */
+    private static long burdenOf(Grant grant, Holdings holdings) {
+        return UPKEEP_PER_MAIL * holdings.bytesOf(MailFormat.account(grant.tenant(), true))
+                + holdings.bytesOf(MailFormat.account(grant.tenant(), false));
     }
 
     @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})
@@ -152,7 +176,7 @@ public final class MailPolicy implements Policy {
     }
 
     private static long upkeepBytes(Grant grant) {
-        return 4 * grant.quotaBytes() + UPKEEP_BYTES;
+        return UPKEEP_PER_MAIL * grant.quotaBytes() + UPKEEP_BYTES;
     }
 
     private static Optional<Refusal> refuse(Reason reason) {
