@@ -9,13 +9,15 @@
 | A published lease set shows that a transfer has begun. So anybody with an invitation can date a tip with files, by lookups alone | `WatchedAddressTest` | [Open](../bugs/leases-date-a-transfer.md) |
 | A desk of format 1 with a damaged header was mended as today's version, and then no release could open it | `DamagedOldDeskTest` | Fixed: its records decide too |
 | A byte stream's opening credit fell with each other connection, so any caller could see when a site had visitors: 1,114,112 bytes alone, and 531,456 beside three | `theCreditThatAVisitorIsGivenDoesNotShowWhetherOthersAreConnected` | Fixed: only the caller gives it. Uploads begin with the small window again, which was not timed. A SAM session's peers can still count its other calls |
-| A failed message that one mail host has kept appears later, and displaces its resend under another label | two cases of `HostedMailTest` | [Open](../bugs/one-hosts-copy-appears-later.md) |
+| A failed message that one mail host has kept appears later, and displaces its resend under another label | two cases of `HostedMailTest` | [Since fixed](../bugs/one-hosts-copy-appears-later.md) |
 | After an error between a host's two commits, the next batch gave a receipt for a row that was then erased | `aRecordThatAnErrorHasLeftProvisionalIsNoGroundForAReceipt` | Fixed |
 | On a slow line, a lease was taken for live until a second too late (promise 3) | `aLeaseIsJudgedByTheLatestTimeThatItMayBe` | Fixed |
 
 **The late batch.** The stalled disk may be called fixed. The bug's second way may not. "A message is handed over to a mailbox when a disk first has it" weakened promise 1, by making that way legal. The sentence is gone, and the promise names the bug.
 
-## Smaller points, none tested or mended
+## Smaller points
+
+The first two have since been mended. The others have been neither tested nor mended.
 
 - An ACK's loan shows a fast sender how much others have on loan from the same destination.
 - A revoked token can still write notes and keys, up to four times its quota and 64 MiB. Revoking stops mail, and not the use of the disks.

@@ -22,6 +22,11 @@ public final class Loans {
         this.account = pool.open();
     }
 
+    /** The {@link #room} while nothing is lent. */
+    public int limit() {
+        return (int) Math.min(MOST_BYTES, pool.capacity());
+    }
+
     public int room() {
         return (int) Math.min(MOST_BYTES - account.held(), pool.capacity() - pool.used());
     }

@@ -121,11 +121,12 @@ public final class ReceiveBuffer implements Reassembly {
         return transfer.isUnderWay(now);
     }
 
-    /** By how many {@link Loans#UNIT}s the sender may exceed the stream's own window. */
+    /**
+     * By how many {@link Loans#UNIT}s the sender may exceed the stream's own window. It takes no account of other streams' loans,
+     * which it would give away. A message that finds the memory lent is refused, and sent again.
+     */
     int offerLoan(long now) {
-        return tuner == null
-                ? 0
-                : tuner.offer(borrowedBytes + receiveBudget.loans().room(), now);
+        return tuner == null ? 0 : tuner.offer(receiveBudget.loans().limit(), now);
     }
 
     /** The next message, if it is whole. It stays the next until {@link #onHandedOver}. */
