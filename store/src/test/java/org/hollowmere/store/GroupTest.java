@@ -86,6 +86,21 @@ class GroupTest {
     }
 
     @Test
+    void foundingWaitsForASafeRouteAndSaysSoIfNoneComes() throws Exception {
+        var operator = new Operator(client, Warrant.sign(group.root, Entry.NEVER));
+        group.network.lacksSafeRoute = true;
+        group.network.tap = (_, _, _) -> {
+            if (group.network.lacksSafeRoute) throw new IOException("not_found");
+        };
+        assertThat(operator.found(Duration.ofMillis(1))).isEqualTo(Operator.Opening.NO_SAFE_ROUTE);
+
+        group.network.tap = (from, _, _) -> {
+            if (from.equals(client.network().address())) group.network.lacksSafeRoute = false;
+        };
+        assertThat(operator.found(Duration.ofMinutes(2))).isEqualTo(Operator.Opening.OPEN);
+    }
+
+    @Test
     void withOneHostDownAndAnotherRestartedARecordIsOnTwoDisksButNotConfirmed() throws Exception {
         group.kill(2);
         group.restart(0);

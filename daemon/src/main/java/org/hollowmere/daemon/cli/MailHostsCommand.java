@@ -18,6 +18,7 @@ import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.rpc.RpcTransport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,7 +63,7 @@ final class MailHostsCommand {
             return;
         }
         System.out.println("Waiting for all three...");
-        requireOpen(online(group, join, operator -> operator.found(wait.limit())));
+        requireOpen(online(group, join, true, operator -> operator.found(wait.limit())));
         group.markFounded();
         System.out.println("The group is open. Give each user a token, with `hollowmere mail-hosts token NAME`.");
     }
@@ -159,7 +160,7 @@ final class MailHostsCommand {
             name = "accept-loss",
             description = "Open the group again after two hosts have lost their disks, with the mail that is left.")
     void acceptLoss(@Mixin Wait wait, @Mixin JoinOptions join) throws Problem {
-        requireOpen(online(GroupFolder.open(folder), join, operator -> operator.acceptLoss(wait.limit())));
+        requireOpen(online(GroupFolder.open(folder), join, true, operator -> operator.acceptLoss(wait.limit())));
         System.out.println("The group is open.");
     }
 
@@ -215,8 +216,18 @@ final class MailHostsCommand {
     }
 
     private static <T> T online(GroupFolder group, JoinOptions join, Errand<T> errand) throws Problem {
+        return online(group, join, false, errand);
+    }
+
+    private static <T> T online(GroupFolder group, JoinOptions join, boolean waits, Errand<T> errand) throws Problem {
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            Operator operator = group.operator(router.openTransport());
+            RpcTransport network = router.openPatientTransport();
+            if (network.lacksSafeRoute()) {
+                if (!waits) throw noSafeRoute();
+                System.out.println(
+                        "There is no safe way to the hosts yet. In a new network that can take ten minutes.");
+            }
+            Operator operator = group.operator(network);
             T result = errand.run(operator);
             group.learn(operator.group().view());
             return result;
@@ -236,8 +247,15 @@ final class MailHostsCommand {
                 throw new Problem(
                         "The group has served before, and two hosts have empty disks. Nothing was changed.",
                         "Bring a disk back, or run `hollowmere mail-hosts accept-loss`.");
+            case NO_SAFE_ROUTE -> throw noSafeRoute();
             case NOT_ALLOWED -> throw new Problem("The hosts do not take this folder's key.", "Check --dir.");
         }
+    }
+
+    private static Problem noSafeRoute() {
+        return new Problem(
+                "There is no safe way to the hosts: a router that has seen this machine's address could also see the call.",
+                "Run this command again in a quarter of an hour, once the network's relays are all up.");
     }
 
     static final class Wait {

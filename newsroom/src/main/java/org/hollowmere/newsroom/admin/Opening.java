@@ -3,6 +3,7 @@ package org.hollowmere.newsroom.admin;
 import java.io.InterruptedIOException;
 import java.util.Locale;
 import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.GroupClient;
@@ -37,6 +38,7 @@ record Opening(GroupClient group, RosterFile file) {
         var operator = new Operator(group, file.warrant().orElseThrow(Opening::noWarrant));
         if (isNew && looksNew) awaitThirdHost(timeouts);
         switch (isNew && looksNew ? operator.found(timeouts.response()) : operator.acceptLoss(timeouts.response())) {
+            case NO_SAFE_ROUTE -> throw Text.problem("no_safe_route");
             case HOST_MISSING ->
                 throw new Problem(
                         "The hosts cannot be opened until all of them answer, so the roster was not published.",

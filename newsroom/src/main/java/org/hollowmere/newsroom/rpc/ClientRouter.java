@@ -153,6 +153,16 @@ public final class ClientRouter implements AutoCloseable {
 
     /** The same, for any group of hosts. */
     public StreamNetwork openTransport() throws Problem {
+        StreamNetwork network = openPatientTransport();
+        if (network.lacksSafeRoute()) {
+            network.close();
+            throw Text.problem("no_safe_route");
+        }
+        return network;
+    }
+
+    /** The same, for a caller that can wait while it {@linkplain StreamNetwork#lacksSafeRoute makes no call}. */
+    public StreamNetwork openPatientTransport() throws Problem {
         StreamNetwork network = onLoop(this::openDestination).orElseThrow(() -> Text.problem("router_stopped"));
         try {
             if (!Futures.completesWithin(network.ready(), firstAnswer) && !onLoop(this::hasHeardAnybody))
@@ -167,10 +177,6 @@ public final class ClientRouter implements AutoCloseable {
         }
         hadTunnels = true;
         witnesses.flush(); // Those who have seen it start must be on record, however slow the disk is.
-        if (network.lacksSafeRoute()) {
-            network.close();
-            throw Text.problem("no_safe_route");
-        }
         return network;
     }
 

@@ -14,6 +14,7 @@ import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
 
 /** What a group's operator does over the network. */
@@ -27,6 +28,8 @@ public record Operator(GroupClient group, Warrant warrant) {
         HOST_MISSING,
         /** The group has served before, and two disks are empty. Nothing was changed: it takes {@link #acceptLoss}. */
         LOSS,
+        /** This router {@linkplain RpcTransport#refusesToCall makes no call}, so nothing is known of the hosts. */
+        NO_SAFE_ROUTE,
         /** The warrant has expired, or is another group's. */
         NOT_ALLOWED
     }
@@ -81,7 +84,7 @@ public record Operator(GroupClient group, Warrant warrant) {
             if (opened.standings().isEmpty() && opened.whyNot().reason() == Refusal.Reason.NOT_ALLOWED)
                 return Opening.NOT_ALLOWED;
         }
-        return state;
+        return group.network().refusesToCall() ? Opening.NO_SAFE_ROUTE : state;
     }
 
     private byte[] proof() {
