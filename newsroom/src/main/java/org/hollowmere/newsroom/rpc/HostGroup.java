@@ -290,6 +290,8 @@ public final class HostGroup {
                 patience(Assurance.ALL),
                 page -> page.found().forEach(each -> found.put(each.entry().id(), each))));
         boolean hasTwo = last.complete().assurance().isAtLeast(Assurance.TWO_HOSTS);
+        boolean isSeconded =
+                hasTwo || (anyServes(last.complete()) && found.values().stream().anyMatch(it -> it.holders() > 1));
         if (!hasTwo && found.isEmpty()) throw whyNot(last.complete());
 
         var shared = new ArrayList<NewsroomRecord>();
@@ -305,7 +307,7 @@ public final class HostGroup {
         remembered.stream()
                 .filter(entry -> !found.containsKey(records.entryOf(entry).id()))
                 .forEach(lone::add);
-        List<NewsroomRecord> unproved = hasTwo && write(lone).isAtLeast(Assurance.TWO_HOSTS)
+        List<NewsroomRecord> unproved = isSeconded && write(lone).isAtLeast(Assurance.TWO_HOSTS)
                 ? List.of()
                 : lone.stream().filter(HostGroup::isHiring).toList();
         lone.removeAll(unproved);
@@ -316,10 +318,10 @@ public final class HostGroup {
                         ? whyNot(last.complete())
                         : Text.problem(anyServes(last.complete()) ? "no_roster" : "catching_up"));
         if (learn(directory.roster()).terms().number() < oldestRoster) throw Text.problem("old_roster");
-        if (hasTwo) return new DirectoryView(directory, week, last.complete(), !unproved.isEmpty());
+        if (isSeconded) return new DirectoryView(directory, week, last.complete(), !unproved.isEmpty(), true);
         shared.addAll(unproved);
         return new DirectoryView(
-                NewsroomRecord.directoryOf(newsroom(), shared).orElseThrow(), week, last.complete(), false);
+                NewsroomRecord.directoryOf(newsroom(), shared).orElseThrow(), week, last.complete(), false, false);
     }
 
     private static boolean isHiring(NewsroomRecord record) {
