@@ -12,7 +12,7 @@ final class DriverHeartbeat {
     private final RouterProcesses routerProcesses;
     private final Collection<RouterSlot> slots;
     private LongSummaryStatistics lateness = new LongSummaryStatistics();
-    private Linux.Load load = Linux.load();
+    private CpuLoad load = CpuLoad.read();
     private long due;
 
     DriverHeartbeat(HostContext hostContext, RouterProcesses routerProcesses, Collection<RouterSlot> slots)
@@ -30,8 +30,8 @@ final class DriverHeartbeat {
     /** Writes one heartbeat, and returns when the next is due. */
     long beat(long now) throws IOException {
         if (now < due) return due;
-        Linux.Load before = load;
-        load = Linux.load();
+        CpuLoad before = load;
+        load = CpuLoad.read();
         int busy = load.busyPercentSince(before);
         long worst = Math.max(0, lateness.getMax());
         hostContext
@@ -42,7 +42,7 @@ final class DriverHeartbeat {
                 .filter(Application::isReady)
                 .count();
         System.err.printf(
-                "%5d s of %d: %d routers, %d destinations ready, %d messages offered at most %d ms late, machine %d%% busy%n",
+                "%5d s of %d: %d routers, %d destinations ready, %d messages offered at most %d ms late, cores %d%% busy%n",
                 now / 1000,
                 hostContext.share().plan().scenario().durationMillis() / 1000,
                 routerProcesses.running().size(),

@@ -8,7 +8,6 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /** What the benchmark needs of the operating system, and Java does not offer. */
 final class Linux {
@@ -17,13 +16,6 @@ final class Linux {
     private static final int SIGSTOP = 19;
     private static final int PR_SET_PDEATHSIG = 1;
     private static final int MILLIS_PER_TICK = 10;
-
-    /** Ticks of all the machine's processors since it started. */
-    record Load(long busy, long total) {
-        int busyPercentSince(Load earlier) {
-            return (int) (100 * (busy - earlier.busy) / Math.max(1, total - earlier.total));
-        }
-    }
 
     private Linux() {}
 
@@ -52,14 +44,6 @@ final class Linux {
             if (line.startsWith("Pss:")) return Long.parseLong(line.replaceAll("\\D", ""));
         }
         throw new IOException("process " + pid + " has no memory");
-    }
-
-    static Load load() throws IOException {
-        String[] words = Files.readAllLines(Path.of("/proc/stat")).getFirst().split("\\s+", -1);
-        long[] ticks = Arrays.stream(words, 1, 9).mapToLong(Long::parseLong).toArray();
-        long total = Arrays.stream(ticks).sum();
-        long idleOrWaiting = ticks[3] + ticks[4];
-        return new Load(total - idleOrWaiting, total);
     }
 
     @SuppressWarnings("restricted")

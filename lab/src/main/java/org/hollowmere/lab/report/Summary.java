@@ -73,7 +73,7 @@ final class Summary {
             new Template(
                     "driver",
                     "driver.machine_busy_percent_max",
-                    "late by {driver.late_ms_mean} ms (at worst {driver.late_ms_max}), machine"
+                    "late by {driver.late_ms_mean} ms (at worst {driver.late_ms_max}), cores"
                             + " {driver.machine_busy_percent_mean}% busy (at worst {driver.machine_busy_percent_max}%)"));
 
     private Summary() {}
