@@ -8,6 +8,7 @@ import org.hollowmere.core.router.RouterConfig;
  *
  * @param told whether the operator has told the router {@code upKbit}
  * @param roamEveryMillis infinite if the public address never changes
+ * @param packetMicros the computing that each packet costs beyond what it costs a busy relay
  * @param churn the weight when churn picks a router, if the file gives one
  * @param published whether its routers' destinations can be looked up, and so be the targets of conversations
  * @param destinations how many each of its routers hosts, if that is not the scenario's figure
@@ -24,6 +25,7 @@ public record Line(
         Nat nat,
         double roamEveryMillis,
         double cpu,
+        double packetMicros,
         int cores,
         OptionalDouble churn,
         double perSubnet,

@@ -41,6 +41,7 @@ final class LineReader {
                 nat,
                 meanInterval(in, "roam_every_s"),
                 in.number("cpu", 0.001, 1000, 1),
+                in.number("packet_us", 0, 100_000, 0),
                 in.has("cores") ? in.whole("cores", 1, 64) : 1,
                 in.has("churn") ? OptionalDouble.of(in.number("churn", 0, 1000)) : OptionalDouble.empty(),
                 in.number("per_subnet", 1, 10_000, 1),

@@ -8,11 +8,14 @@ final class Processor {
     /** Zero where computing time is not simulated. */
     private final double millisPerMicro;
 
+    private final double packetMicros;
+
     private double busyUntil;
     private double workMicros;
 
     Processor(Scenario.Network network, Line line) {
         this.millisPerMicro = network.hasRealLines() ? 0.001 / line.cpu() : 0;
+        this.packetMicros = line.packetMicros();
     }
 
     boolean isSimulated() {
@@ -30,8 +33,9 @@ final class Processor {
     }
 
     void charge(Cost cost, double times) {
-        workMicros += cost.micros() * times;
-        busyUntil += cost.micros() * times * millisPerMicro;
+        double micros = (cost.micros() + (cost == Cost.PACKET ? packetMicros : 0)) * times;
+        workMicros += micros;
+        busyUntil += micros * millisPerMicro;
     }
 
     /** When the work that has been charged so far is done. */
