@@ -245,7 +245,7 @@ public final class PathSelector {
      * The cap is the lower quartile of the claims, since liars could move a median. An ordinary relay then gains
      * nothing by overstating its capacity. Large tunnels need fast uplinks, so their cap is twice as high.
      */
-    private static long capacityCap(int[] claims, RateClass rateClass) {
+    public static long capacityCap(int[] claims, RateClass rateClass) {
         return Math.max(ORDINARY_KBIT, (rateClass == RateClass.CHAT ? 1L : 2L) * claims[(claims.length - 1) / 4]);
     }
 

@@ -1,10 +1,11 @@
 package org.hollowmere.core.tunnel.relay;
 
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.RateClass;
+import org.hollowmere.core.tunnel.path.PathSelector;
 import org.hollowmere.core.tunnel.path.RelayList;
 
 /**
@@ -47,21 +48,24 @@ final class LoadShedder {
         long now = timers.now();
         if (now < judgeAt || !backlogged.getAsBoolean()) return false;
         judgeAt = now + CoDel.INTERVAL_MILLIS;
-        if ((long) FAR_WIDER * capacityKbit.getAsInt() > medianKbit()) return false;
+        if ((long) FAR_WIDER * capacityKbit.getAsInt() > typicalKbit()) return false;
         shedUntil = now + SHED_FOR_MILLIS;
         if (now < askAt) return false;
         askAt = now + ASK_EVERY_MILLIS;
         return true;
     }
 
-    /** Uses the median, so that a few relays cannot attract other relays' tunnels by overstating their capacity. */
-    private int medianKbit() {
-        List<RelayList.Entry> relays = others.candidates();
-        return relays.stream()
+    /**
+     * The median claim, so that a few relays cannot attract other relays' tunnels by overstating their capacity. It is capped as
+     * the weights of guards and far ends are, since tunnels that move are no likelier to find a relay above the cap.
+     */
+    private long typicalKbit() {
+        int[] claims = others.candidates().stream()
                 .mapToInt(RelayList.Entry::upKbit)
                 .sorted()
-                .skip(relays.size() / 2)
-                .findFirst()
-                .orElse(0);
+                .toArray();
+        return claims.length == 0
+                ? 0
+                : Math.min(claims[claims.length / 2], PathSelector.capacityCap(claims, RateClass.CHAT));
     }
 }

@@ -16,6 +16,7 @@ class LoadShedderTest {
 
     private final Timers timers = new Timers(0);
     private boolean backlogged = true;
+    private int ownKbit = 1_000;
 
     @Test
     void aBackloggedReplicaLineAmongServersShedsItsTunnelsForAWhile() {
@@ -39,10 +40,19 @@ class LoadShedderTest {
         assertThat(shedder.isShedding()).isFalse();
     }
 
+    /** Its tunnels would move to other home lines as often as to servers, and fill those in turn. */
+    @Test
+    void anOrdinaryHomeLineStaysThoughMostRelaysAreServers() {
+        ownKbit = 8_000;
+
+        assertThat(amongRelaysOf(8_000, 8_000, 100_000, 100_000, 100_000).shouldAskToLeave())
+                .isFalse();
+    }
+
     private LoadShedder amongRelaysOf(int... kbits) {
         List<RelayList.Entry> relays = IntStream.of(kbits)
                 .mapToObj(kbit -> new RelayList.Entry(ANYONE, kbit))
                 .toList();
-        return new LoadShedder(timers, () -> backlogged, () -> 1_000, () -> relays);
+        return new LoadShedder(timers, () -> backlogged, () -> ownKbit, () -> relays);
     }
 }
