@@ -248,7 +248,7 @@ class SimulationTest {
         assertThat(report.at("/cost/by_line/sleeper/mb_per_day").asDouble()).isPositive();
     }
 
-    private static JsonNode run(Plan plan, Settings settings, Path out) throws IOException, InterruptedException {
+    static JsonNode run(Plan plan, Settings settings, Path out) throws IOException, InterruptedException {
         var summary = new ByteArrayOutputStream();
         var console = new PrintStream(summary, true, StandardCharsets.UTF_8);
         int exitCode = Reports.finish(out, Simulation.run(plan, settings, out, "this test"), console);
