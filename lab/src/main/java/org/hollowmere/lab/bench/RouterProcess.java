@@ -22,6 +22,8 @@ import org.hollowmere.node.problem.Problem;
 public final class RouterProcess {
     static final String BOOTSTRAP = "bootstrap";
 
+    private static final long UNTIL_WOKEN_MILLIS = 86_400_000;
+
     private RouterProcess() {}
 
     /** Takes the shared state file, the router's number, its directory, and the run's output directory. */
@@ -58,7 +60,7 @@ public final class RouterProcess {
         Endpoint endpoint = sharedState.endpoint(router);
         Line.Role role = Line.Role.values()[(int) sharedState.get(router, Column.ROLE)];
         // The daemon has no profile for a source, so it runs one as a client.
-        boolean client = role == Line.Role.CLIENT || role == Line.Role.SOURCE;
+        boolean client = role == Line.Role.CLIENT || role == Line.Role.SLEEPER || role == Line.Role.SOURCE;
         boolean relay = role == Line.Role.RELAY;
         return new Settings(
                 home,
@@ -76,6 +78,9 @@ public final class RouterProcess {
                 (int) sharedState.get(router, Column.MAX_GUARDS),
                 RouterConfig.SHARED_MEMORY,
                 Settings.DEFAULT_MAIL_QUOTA_MIB,
-                apps);
+                apps,
+                null,
+                null,
+                role == Line.Role.SLEEPER ? UNTIL_WOKEN_MILLIS : RouterConfig.NO_SLEEP);
     }
 }

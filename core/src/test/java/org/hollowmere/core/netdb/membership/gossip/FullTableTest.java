@@ -1,6 +1,5 @@
 package org.hollowmere.core.netdb.membership.gossip;
 
-import org.hollowmere.core.router.Sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.hollowmere.core.netdb.membership.relays.RelaySample;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
@@ -118,28 +118,30 @@ class FullTableTest {
     }
 
     /** Its relays do not exist, so only its packets to and from floodfills count. */
-@Test
-void aSleepingDeviceCatchesUpCheaplyAtEachCall() {
-Machine laptop = network.join(cards.stream().map(card -> card.routerInfo).toList());
-laptop.becomeSleepingDevice(86_400_000);
-Sleep sleep = laptop.router().sleep();
-network.runUntil(sleep::isAsleep);
+    @Test
+    void aSleepingDeviceCatchesUpCheaplyAtEachCall() {
+        Machine laptop =
+                network.join(cards.stream().map(card -> card.routerInfo).toList());
+        laptop.becomeSleepingDevice(86_400_000);
+        Sleep sleep = laptop.router().sleep();
+        network.runUntil(sleep::isAsleep);
 
-for (int call = 0; call < 5; call++) {
-for (int i = 0; i < 90; i++) replaceOne();
-network.run(900_000);
-List<VirtualNetwork.Packet> packets = network.capture();
-sleep.wake();
-network.runUntil(sleep::isAsleep);
+        for (int call = 0; call < 5; call++) {
+            for (int i = 0; i < 90; i++) replaceOne();
+            network.run(900_000);
+            List<VirtualNetwork.Packet> packets = network.capture();
+            sleep.wake();
+            network.runUntil(sleep::isAsleep);
 
-packets.removeIf(packet -> !peers.containsKey(packet.from()) && !peers.containsKey(packet.to()));
-bytesOf(laptop, packets);
-var held = new java.util.HashSet<>(laptop.netDb().floodfills().all());
-System.out.println("a client lacks " + truth.all().stream().filter(x -> !held.contains(x)).count() + " holds " + held.size());
-}
-}
+            packets.removeIf(packet -> !peers.containsKey(packet.from()) && !peers.containsKey(packet.to()));
+            bytesOf(laptop, packets);
+            var held = new java.util.HashSet<>(laptop.netDb().floodfills().all());
+            System.out.println("a client lacks "
+                    + truth.all().stream().filter(x -> !held.contains(x)).count() + " holds " + held.size());
+        }
+    }
 
-/** A new floodfill denies records after 45 s, and expects their owners to know of it by then. */
+    /** A new floodfill denies records after 45 s, and expects their owners to know of it by then. */
     @Test
     void andStillLearnsOfALargeChangeWithin45Seconds() {
         Machine laptop = start();
