@@ -205,6 +205,7 @@ final class SleepingDestination implements Destination {
 
         Call(AssembledRouter router) throws Refused {
             hosted = router.open(keys, false, this);
+            hosted.relaySample().putOffFor(3 * Calls.STEP_MILLIS);
         }
 
         void start(Lookup lookup) {

@@ -174,6 +174,25 @@ class SleepTest {
     }
 
     @Test
+    void aGuardThatIsLongDeadIsNotDialledAtEveryCall() {
+        fallAsleep();
+        Endpoint dead = device.guards().getFirst().endpoint();
+        network.evict(dead);
+        int dials = 0;
+
+        for (int call = 0; call < 20; call++) {
+            List<Packet> packets = network.capture();
+            network.suspend(SleepingRouter.STALE_AFTER_MILLIS / 2);
+            device.skip(SleepingRouter.STALE_AFTER_MILLIS / 2);
+            sleep().wake();
+            fallAsleep();
+            if (call >= 14 && dialled(packets).contains(dead)) dials++;
+        }
+
+        assertThat(dials).isBetween(1, 3);
+    }
+
+    @Test
     void nobodyCanKeepItAwake() {
         network.runUntil(sleep()::isOnline);
         sleep().hold();

@@ -1,9 +1,11 @@
 package org.hollowmere.core.netdb.membership;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
@@ -61,6 +63,18 @@ public final class MembershipSync {
         /** The same comparison, and nothing else. */
         public Question again(@Nullable ShortIds form) {
             return new Question(firstBucket, digests, false, false, new byte[0], form);
+        }
+
+        /** Without the buckets that follow all of these. */
+        public Question upToLastOf(Set<Integer> buckets) {
+            int count = 1 + buckets.stream().mapToInt(this::indexOf).max().orElse(0);
+            return new Question(
+                    firstBucket,
+                    Arrays.copyOf(digests, Math.min(count, digests.length)),
+                    wantsRelays,
+                    wantsProbe,
+                    routerInfo,
+                    ids);
         }
 
         public int bucket(int index) {

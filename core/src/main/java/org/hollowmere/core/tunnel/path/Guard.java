@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Guard {
     private static final long FIRST_RETRY_MILLIS = 4_000;
     private static final long LONGEST_RETRY_MILLIS = 600_000;
+    /** Beyond that, it waits for a quarter of the time that it has been down. Twenty dead guards would cost 5 MB a day. */
+    private static final long LONGEST_RETRY_IF_LONG_DOWN_MILLIS = 6 * 3_600_000;
+
     /** A guard is distrusted after this many tunnels in a row were built through it but carried nothing. */
     private static final int MAX_STRIKES = 3;
 
@@ -199,7 +202,11 @@ public final class Guard {
         down = true;
         redialling = false;
         link = null;
-        long backoff = env.jitter(Math.clamp(env.now() - downSince, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS));
+        long downFor = env.now() - downSince;
+        long longest = Math.clamp(downFor / 4, LONGEST_RETRY_MILLIS, LONGEST_RETRY_IF_LONG_DOWN_MILLIS);
+        boolean mayBeOurLine = links.answeredAt() < env.now() - LONGEST_RETRY_MILLIS;
+        long backoff =
+                env.jitter(Math.clamp(downFor, FIRST_RETRY_MILLIS, mayBeOurLine ? LONGEST_RETRY_MILLIS : longest));
         retry.after(backoff);
         return backoff;
     }

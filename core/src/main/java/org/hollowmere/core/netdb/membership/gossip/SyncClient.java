@@ -104,7 +104,9 @@ final class SyncClient {
                 .map(bucket -> ids.of(bucket, env.crypto()))
                 .toList();
         Question question = earlier.question().again(new ShortIds(ids.salt(), expected, List.of()));
-        new Exchange(peer, question, claimed, listener).start();
+        // An answer about so large a table may have stopped early.
+        boolean mayTrim = table.size() >= MembershipSync.MAX_FLOODFILLS;
+        new Exchange(peer, mayTrim ? question.upToLastOf(claimed.keySet()) : question, claimed, listener).start();
     }
 
     /**
@@ -219,7 +221,8 @@ final class SyncClient {
                 finish(result.answer());
             } else if (!fetched && result.unknown().size() <= ShortIds.MAX_IN_QUESTION) {
                 fetched = true;
-                call(question.again(new ShortIds(ids.salt(), List.of(), result.unknown())), _ -> complete(answer));
+                Question fetch = question.again(new ShortIds(ids.salt(), List.of(), result.unknown()));
+                call(fetch.upToLastOf(answer.ids().keySet()), _ -> complete(answer));
             } else {
                 call(
                         question.again(null),

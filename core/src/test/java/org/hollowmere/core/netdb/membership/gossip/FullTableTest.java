@@ -126,18 +126,16 @@ class FullTableTest {
         Sleep sleep = laptop.router().sleep();
         network.runUntil(sleep::isAsleep);
 
-        for (int call = 0; call < 5; call++) {
+        for (int call = 0; call < 3; call++) {
             for (int i = 0; i < 90; i++) replaceOne();
-            network.run(900_000);
+            laptop.skip(900_000);
             List<VirtualNetwork.Packet> packets = network.capture();
             sleep.wake();
             network.runUntil(sleep::isAsleep);
 
             packets.removeIf(packet -> !peers.containsKey(packet.from()) && !peers.containsKey(packet.to()));
-            bytesOf(laptop, packets);
-            var held = new java.util.HashSet<>(laptop.netDb().floodfills().all());
-            System.out.println("a client lacks "
-                    + truth.all().stream().filter(x -> !held.contains(x)).count() + " holds " + held.size());
+            assertThat(bytesOf(laptop, packets)).isLessThan(75_000);
+            assertThat(laptop.netDb().floodfills().all()).isEqualTo(truth.all());
         }
     }
 
