@@ -22,7 +22,9 @@ final class FairFrameQueue implements WaitingFrames {
         private @Nullable OutgoingFrame last;
     }
 
-    private final FrameQueue resends = new FrameQueue();
+    /** Made at the first loss. */
+    private @Nullable FrameQueue resends;
+
     /** For the frames that belong to no tunnel. */
     private final Flow others = new Flow();
 
@@ -49,17 +51,18 @@ final class FairFrameQueue implements WaitingFrames {
 
     @Override
     public void addUrgent(OutgoingFrame frame) {
+        if (resends == null) resends = new FrameQueue();
         resends.addUrgent(frame);
     }
 
     @Override
     public @Nullable OutgoingFrame first() {
-        return resends.first() != null ? resends.first() : root;
+        return resends != null && resends.first() != null ? resends.first() : root;
     }
 
     @Override
     public void removeFirst() {
-        if (resends.first() != null) {
+        if (resends != null && resends.first() != null) {
             resends.removeFirst();
             return;
         }
@@ -75,7 +78,7 @@ final class FairFrameQueue implements WaitingFrames {
 
     @Override
     public int cost() {
-        return resends.cost() + heapCost;
+        return (resends == null ? 0 : resends.cost()) + heapCost;
     }
 
     /** Walks down the {@code next} side of both heaps, and swaps the sides of each node that it passes. */

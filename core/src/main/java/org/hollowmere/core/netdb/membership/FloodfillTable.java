@@ -54,6 +54,9 @@ public final class FloodfillTable {
     /** The index of each subnet's first member. Null after a change, until it is needed. */
     private int @Nullable [] subnetStarts;
 
+    /** In subnets. Likewise negative. */
+    private int medianEighth = -1;
+
     private Runnable onChanged = () -> {};
 
     /** The subnets in which a floodfill has lately come or gone. Null while the table is first filled. */
@@ -251,10 +254,14 @@ public final class FloodfillTable {
      * so a peer that falsified one eighth cannot skew it.
      */
     public double gapsBetween(long position, long other) {
-        int[] eighths = new int[8];
-        for (int i = 0; i < 8; i++) eighths[i] = subnetsBefore((i + 1) * BUCKETS / 8) - subnetsBefore(i * BUCKETS / 8);
-        Arrays.sort(eighths);
-        return ((position ^ other) >>> 11) * 0x1p-53 * 8 * eighths[3];
+        if (medianEighth < 0) {
+            int[] eighths = new int[8];
+            for (int i = 0; i < 8; i++)
+                eighths[i] = subnetsBefore((i + 1) * BUCKETS / 8) - subnetsBefore(i * BUCKETS / 8);
+            Arrays.sort(eighths);
+            medianEighth = eighths[3];
+        }
+        return ((position ^ other) >>> 11) * 0x1p-53 * 8 * medianEighth;
     }
 
     /** The number of subnets whose positions have the same first {@code bits} as this one. */
@@ -377,6 +384,7 @@ public final class FloodfillTable {
 
     private void onCameOrWent(long position) {
         subnetStarts = null;
+        medianEighth = -1;
         if (recentChanges != null) recentChanges.put(subnet(position), true);
     }
 }
