@@ -27,6 +27,11 @@ final class Planner {
      */
     private static final int STARTS_PER_MILLI = 2;
 
+    /** Beyond so many routers, the others wait until the floodfills agree, and then take three times as long. */
+    private static final int LARGE = 10_000;
+
+    private static final long LARGE_TABLE_SETTLES_MILLIS = 15_000;
+
     private record Step(long at, int order, Runnable action) {}
 
     final List<PlannedRouter> routers = new ArrayList<>();
@@ -97,12 +102,16 @@ final class Planner {
         int founders = Plan.floodfillsAmong(count, share);
         for (int index = 0; index < count; index++) identities.add(seededRandom.keys("identity", index));
         for (int index = 0; index < founders; index++) introducers.add(index);
-        long spread = Math.min(Math.max(MIN_SPREAD_MILLIS, count / STARTS_PER_MILLI), scenario.warmupMillis());
+        long wait = count > LARGE ? Math.min(LARGE_TABLE_SETTLES_MILLIS, scenario.warmupMillis() / 8) : 0;
+        long spread = count > LARGE
+                ? Math.min(3L * count / STARTS_PER_MILLI, scenario.warmupMillis() / 2)
+                : Math.min(Math.max(MIN_SPREAD_MILLIS, count / STARTS_PER_MILLI), scenario.warmupMillis());
         for (int index = 0; index < count; index++) {
             boolean introducer = index < founders;
             boolean hot =
                     Math.floorMod(index - founders, count) < scenario.traffic().hotDestinations();
-            long at = introducer ? 0 : seededRandom.stream("start", index).nextLong(spread + 1);
+            long at =
+                    introducer ? 0 : wait + seededRandom.stream("start", index).nextLong(spread + 1);
             add(introducer, hot, at, introducers, null);
         }
     }
