@@ -98,7 +98,7 @@ class WatchTest {
         Watch.News news = nextOf(0);
 
         assertThat(news.entries()).isEmpty();
-        assertThat(news.mayHaveMissed()).isTrue();
+        assertThat(news.omitted()).hasSize(1);
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.drop.DropAddress;
 
 /** A request's fields, checked as they are taken, and the way to reply to it. */
 record ApiRequest(Map<String, Object> fields, ApiReply reply) {
@@ -53,9 +54,15 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
         };
     }
 
+    /** Of a destination that is online. */
     Address address(String name) throws Rejection {
+        if (Recipient.parse(text(name)) instanceof Recipient.Online(Address address)) return address;
+        throw Rejection.of(Reason.BAD_ADDRESS, DropAddress.ONLY_FOR_MAIL);
+    }
+
+    static Address parseAddress(String text) throws Rejection {
         try {
-            return Address.parse(text(name));
+            return Address.parse(text);
         } catch (Malformed e) {
             throw Rejection.of(Reason.BAD_ADDRESS, "That is not an address: " + e.getMessage() + ". Copy it again.");
         }

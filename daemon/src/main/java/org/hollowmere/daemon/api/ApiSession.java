@@ -110,7 +110,7 @@ final class ApiSession {
     }
 
     private void send(ApiRequest request) throws Rejection {
-        var to = request.has("to") ? request.address("to") : null;
+        Recipient to = request.has("to") ? Recipient.parse(request.text("to")) : null;
         labelledStreams.send(request.label(), to, request.message(), binding(), request.reply());
     }
 
@@ -136,9 +136,7 @@ final class ApiSession {
         boolean publish = request.flag("publish", true);
         long credit = request.has("credit") ? request.count("credit") : Long.MAX_VALUE;
         String name = request.has("name") ? name(request) : null;
-        if (mailbox && (name == null || !publish)) {
-            throw Rejection.badRequest("A mailbox needs a name, and must publish.");
-        }
+        if (mailbox && name == null) throw Rejection.badRequest("A mailbox needs a name.");
 
         Slot slot = request.slot();
         if (slot.shared() && mailbox) {
@@ -158,7 +156,11 @@ final class ApiSession {
         if (name == null) {
             bindDirect(attempt, Seed.generate(new SecureRandom()), publish, slot);
         } else if (mailbox) {
-            openMailbox(name, placement, attempt, credit);
+            openMailbox(
+                    name,
+                    request.has("publish") ? new Placement.Publishing(placement, publish) : placement,
+                    attempt,
+                    credit);
         } else {
             withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish, slot));
         }
@@ -226,7 +228,9 @@ final class ApiSession {
         if (attempt.isAnswered()) return;
         try {
             if (services.loop().destinations().isOpen(keys)) attempt.fail(Rejection.taken());
-            else binding = new DirectBinding(services.loop(), keys, publish, attempt, labelledStreams, outputQueue);
+            else
+                binding = new DirectBinding(
+                        services.loop(), keys, publish, attempt, labelledStreams, outputQueue, services.arrivals());
             if (binding != null && slot.shared()) binding.destination().takeSlot(slot);
         } catch (Refused e) {
             attempt.fail(Rejection.of(e.reason()));
@@ -265,7 +269,15 @@ final class ApiSession {
             return;
         }
         var reader = new MailboxBinding(
-                mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp, hasInputEnded);
+                mailbox,
+                mailbox.newOutbox(services.arrivals(), labelledStreams),
+                credit,
+                services.loop(),
+                attempt,
+                labelledStreams,
+                outputQueue,
+                hangUp,
+                hasInputEnded);
         binding = reader;
         // If a new stream took the label of stored mail, an ack for one stream could delete the other's messages.
         readingLabels = true;

@@ -2,15 +2,23 @@ package org.hollowmere.daemon.api;
 
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a connection to its destination. The two kinds differ in how they receive messages, but send alike. */
 interface DestinationBinding {
     Destination destination();
 
+    Outbox outbox();
+
     /** A live stream that a peer opened, and that the connection has not yet had a {@link LabelledStream} for. */
     @Nullable
     Stream incoming(String label);
+
+    /** Where a new stream goes that answers the messages with this label. */
+    default @Nullable Recipient answerTo(String label) throws Rejection {
+        return null;
+    }
 
     void ack(String label, long seq, ApiReply reply) throws Rejection;
 

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -13,12 +12,14 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.box.StreamLabels;
+import org.hollowmere.daemon.mail.send.DropStream;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's streams, by label. Sends on them, and reports each message's outcome to the application. */
-final class LabelledStreams {
+final class LabelledStreams implements Outbox.Listener {
     /** Past this, the oldest is forgotten, and using it again opens a new stream. */
     static final int REMEMBERED_LABELS = 32_768;
     /** How long one stalled stream may keep the connection's other requests from being read. */
@@ -51,20 +52,22 @@ final class LabelledStreams {
         return !overrun;
     }
 
-    void send(Object label, @Nullable Address to, Message message, DestinationBinding binding, ApiReply reply)
+    void send(Object label, @Nullable Recipient to, Message message, DestinationBinding binding, ApiReply reply)
             throws Rejection {
         LabelledStream labelled = find(label, binding);
         if (labelled == null) {
-            if (to == null || hasEnded(label.toString())) throw whyUnknown(label.toString());
+            String name = label.toString();
+            Recipient peer = ended.contains(name) ? null : StreamLabels.isRouters(name) ? binding.answerTo(name) : to;
+            if (peer == null) throw whyUnknown(name);
             try {
-                labelled = add(label, binding.destination().connect(to));
+                labelled = add(label, peer.connect(binding));
             } catch (Refused e) {
                 // Otherwise a send pipelined behind this one might open the stream, and arrive as its first message.
                 retire(label);
                 throw Rejection.of(e.reason());
             }
         }
-        if (to != null && !to.equals(labelled.stream().peer())) {
+        if (to != null && !to.isPeerOf(labelled.stream())) {
             throw Rejection.badRequest("That stream is connected to another address. Use a new label.");
         }
         overrun = !waitingSends.hasRoom();
@@ -100,21 +103,19 @@ final class LabelledStreams {
         return Rejection.badRequest("No stream has that label. A \"send\" with \"to\" opens one.");
     }
 
-    void onDelivered(Stream stream, long seq) {
+    @Override
+    public void onDelivered(Stream stream, long seq) {
         LabelledStream it = of(stream);
         if (it == null) return;
         it.onOutcome(seq);
-        outputQueue.event(
-                "delivered",
-                "stream",
-                it.label(),
-                "seq",
-                seq,
-                "as",
-                stream.deliveredAs().code());
+        String as = stream.deliveredAs().code();
+        if (stream instanceof DropStream drop)
+            outputQueue.event("delivered", "stream", it.label(), "seq", seq, "as", as, "until", drop.storedUntil());
+        else outputQueue.event("delivered", "stream", it.label(), "seq", seq, "as", as);
     }
 
-    void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
+    @Override
+    public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
         LabelledStream it = of(stream);
         if (it == null) return;
         it.onOutcome(seq);
@@ -122,12 +123,14 @@ final class LabelledStreams {
                 "failed", "stream", it.label(), "seq", seq, "outcome", outcome.code(), "reason", reason.code());
     }
 
-    void onRoom(Stream stream) {
+    @Override
+    public void onRoom(Stream stream) {
         LabelledStream it = of(stream);
         if (it != null) it.proceed();
     }
 
-    void onClosed(Stream stream, Reason reason) {
+    @Override
+    public void onClosed(Stream stream, Reason reason) {
         LabelledStream it = byStream.remove(stream);
         if (it == null) return;
         byLabel.remove(it.label().toString());
@@ -156,7 +159,7 @@ final class LabelledStreams {
         LabelledStream known = named(label.toString());
         if (known != null) return known;
         Stream incoming = binding.incoming(label.toString());
-        return incoming == null ? null : add(label, incoming);
+        return incoming == null || of(incoming) != null ? null : add(label, incoming);
     }
 
     /** For a label that no open stream has. */

@@ -1,9 +1,14 @@
 package org.hollowmere.daemon.api;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -14,6 +19,9 @@ import org.hollowmere.daemon.mail.MailboxCursor;
 import org.hollowmere.daemon.mail.Reader;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StoredMessage;
+import org.hollowmere.daemon.mail.box.StreamLabels;
+import org.hollowmere.daemon.mail.hosts.HostedDrop;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class MailboxBinding implements DestinationBinding, Reader {
     private static final long RETRY_MILLIS = 250;
 
+    private static final int REMEMBERED_SENDERS = 4096;
+
+    private record Origin(Address from, @Nullable String replyTo) {}
+
     private final Mailbox mailbox;
+    private final Outbox outbox;
+    /** Of the streams that were last shown and that a new stream answers, by their labels. */
+    private final SequencedMap<String, Origin> origins = new LinkedHashMap<>();
+
     private final PendingOpen pendingOpen;
     private final LabelledStreams labelledStreams;
     private final OutputQueue outputQueue;
@@ -38,6 +54,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     MailboxBinding(
             Mailbox mailbox,
+            Outbox outbox,
             long credit,
             Reactor loop,
             PendingOpen pendingOpen,
@@ -47,6 +64,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
             BooleanSupplier hasInputEnded) {
         this.hasInputEnded = hasInputEnded;
         this.mailbox = mailbox;
+        this.outbox = outbox;
         this.pendingOpen = pendingOpen;
         this.labelledStreams = labelledStreams;
         this.outputQueue = outputQueue;
@@ -60,6 +78,18 @@ final class MailboxBinding implements DestinationBinding, Reader {
     @Override
     public Destination destination() {
         return mailbox.destination();
+    }
+
+    @Override
+    public Outbox outbox() {
+        return outbox;
+    }
+
+    @Override
+    public @Nullable Recipient answerTo(String label) throws Rejection {
+        Origin origin = origins.get(label);
+        if (origin == null) return null;
+        return origin.replyTo == null ? new Recipient.Online(origin.from) : Recipient.parse(origin.replyTo);
     }
 
     @Override
@@ -97,6 +127,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
     @Override
     public void close() {
         retry.cancel();
+        outbox.close();
         mailbox.detach();
     }
 
@@ -119,6 +150,10 @@ final class MailboxBinding implements DestinationBinding, Reader {
                 "data",
                 stored.data());
         if (again) line.put("again", true);
+        StoredMessage.Posting posting = stored.posting();
+        if (posting != null && posting.replyTo() != null) line.put("reply_to", posting.replyTo());
+        if (posting != null && posting.followsGap()) line.put("gap", true);
+        noteOrigin(stored);
         int cost = stored.data().length + Client.BYTES_PER_MESSAGE;
         boolean taken = outputQueue.addStoredMessage(line, stored.data(), () -> {
             putBack.run();
@@ -146,18 +181,22 @@ final class MailboxBinding implements DestinationBinding, Reader {
         if (!isReadable && hasInputEnded.getAsBoolean()) pendingOpen.fail(Rejection.taken());
     }
 
+    /** What comes back on an answer to a drop's stream needs another label, or an ack would name two streams. */
     @Override
     public @Nullable Object labelOf(Stream stream) {
         LabelledStream labelled = labelledStreams.of(stream);
-        return labelled == null ? null : labelled.label();
+        return labelled == null || StreamLabels.isRouters(labelled.label().toString()) ? null : labelled.label();
     }
 
     @Override
     public void onReady() {
         isReachable = true;
         if (!isReadable || pendingOpen.isAnswered()) return;
-        pendingOpen.succeedWith(
-                "address", mailbox.destination().address().revealText(), "unbroken_since", mailbox.unbrokenSince());
+        var fields = new ArrayList<Object>(
+                List.of("address", destination().address().revealText(), "unbroken_since", mailbox.unbrokenSince()));
+        HostedDrop drop = mailbox.drop();
+        if (drop != null) fields.addAll(List.of("drop", drop.address().revealText()));
+        pendingOpen.succeedWith(fields.toArray());
         mailbox.restoredWarning().ifPresent(warning -> outputQueue.event("restored", "hint", warning));
     }
 
@@ -184,5 +223,15 @@ final class MailboxBinding implements DestinationBinding, Reader {
     @Override
     public void onClosed(Stream stream, Reason reason) {
         labelledStreams.onClosed(stream, reason);
+    }
+
+    private void noteOrigin(StoredMessage stored) {
+        StoredMessage.Posting posting = stored.posting();
+        Stream live = mailbox.liveStream(stored.stream());
+        boolean hasOtherLabel =
+                live != null && labelledStreams.of(live) != null && labelledStreams.named(stored.stream()) == null;
+        if (posting == null && !hasOtherLabel) return;
+        origins.putLast(stored.stream(), new Origin(stored.from(), posting == null ? null : posting.replyTo()));
+        if (origins.size() > REMEMBERED_SENDERS) origins.pollFirstEntry();
     }
 }

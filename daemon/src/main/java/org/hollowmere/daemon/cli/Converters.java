@@ -7,6 +7,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
+import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
@@ -52,10 +53,26 @@ final class Converters {
     }
 
     static Address address(String text) {
+        if (DropAddress.resembles(text)) throw new TypeConversionException(DropAddress.ONLY_FOR_MAIL);
         try {
             return Address.parse(Pasted.token(text));
         } catch (Malformed e) {
             throw new TypeConversionException("that is not an address: " + e.getMessage() + ". Copy it again.");
+        }
+    }
+
+    /** The text of an address, or of a drop's. */
+    static final class Recipient implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            try {
+                return DropAddress.resembles(text)
+                        ? DropAddress.parse(text).revealText()
+                        : address(text).revealText();
+            } catch (Malformed e) {
+                throw new TypeConversionException(
+                        "that is not a drop's address: " + e.getMessage() + ". Copy all of it again, in quotes.");
+            }
         }
     }
 

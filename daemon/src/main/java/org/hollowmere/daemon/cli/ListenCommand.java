@@ -73,7 +73,11 @@ final class ListenCommand extends ClientCommand {
         output.progress("Building tunnels and publishing the address...");
         mailbox |= oneCopy || hosts != null;
         String address = open(router);
-        output.show(Json.object("ok", true, "address", address), address);
+        String drop = router.drop();
+        Map<String, Object> opened = Json.object("ok", true, "address", address);
+        if (drop != null) opened.put("drop", drop);
+        output.show(opened, address);
+        if (drop != null) output.progress("While this router is off, others can write to your drop: " + drop);
         output.progress("Listening. Others can run: hollowmere send " + address + " 'Hello'");
 
         for (int shown = 0; shown < count; ) {
@@ -82,7 +86,7 @@ final class ListenCommand extends ClientCommand {
                 output.show(Json.object("event", "restored", "hint", hint), hint);
             }
             if (!(event instanceof Event.Message message)) continue;
-            show(message);
+            show(message, router);
             output.syncIfFile();
             shown++;
             try {
@@ -130,7 +134,7 @@ final class ListenCommand extends ClientCommand {
                 .stripTrailing();
     }
 
-    private void show(Event.Message message) throws Problem {
+    private void show(Event.Message message, Client router) throws Problem {
         Map<String, Object> line = Json.object(
                 "event",
                 "message",
@@ -143,6 +147,8 @@ final class ListenCommand extends ClientCommand {
                 "data",
                 message.data());
         if (message.again()) line.put("again", true);
+        String replyTo = router.replyTo(message);
+        if (replyTo != null) line.put("reply_to", replyTo);
         String heading = "From " + message.from() + (message.again() ? " (possibly a duplicate):" : ":");
         output.show(line, heading + "\n" + harmless(message.data()));
     }

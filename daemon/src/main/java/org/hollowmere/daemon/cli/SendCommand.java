@@ -2,14 +2,17 @@ package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Fields;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.Refusal;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -27,8 +30,12 @@ import picocli.CommandLine.Parameters;
 final class SendCommand extends ClientCommand {
     private static final String STREAM = "send";
 
-    @Parameters(index = "0", paramLabel = "ADDRESS", description = "The .hollow address.")
-    private Address address;
+    @Parameters(
+            index = "0",
+            paramLabel = "ADDRESS",
+            converter = Converters.Recipient.class,
+            description = "The .hollow address, or a drop's, which takes mail while its owner is away.")
+    private String to;
 
     @Parameters(
             index = "1",
@@ -66,7 +73,7 @@ final class SendCommand extends ClientCommand {
             output.progress(
                     "The router is asleep, so this waits for its next call. To send now, run `hollowmere wake`.");
         long start = System.nanoTime();
-        String to = address.revealText();
+
         long seq;
         try {
             seq = Client.await(key == null ? router.send(STREAM, to, message) : router.send(STREAM, to, message, key));
@@ -79,25 +86,21 @@ final class SendCommand extends ClientCommand {
         }
         long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
         String as = String.valueOf(router.deliveredAs(STREAM));
+        Instant until = router.storedUntil(STREAM);
         String where = switch (as) {
-            case "stored" -> " It waits in their mailbox, on two hosts.";
+            case "stored" ->
+                " It waits in their mailbox, on two hosts"
+                        + (until == null
+                                ? "."
+                                : ", until the end of " + LocalDate.ofInstant(until, ZoneOffset.UTC) + " (UTC).");
             case "held" -> " It waits in their mailbox, on one disk.";
             default -> "";
         };
+        Map<String, Object> line = Json.object(
+                "ok", true, "event", "delivered", "as", as, "seq", seq, "bytes", message.length, "wait_ms", millis);
+        if (until != null) line.put("until", until.toEpochMilli());
         output.show(
-                Json.object(
-                        "ok",
-                        true,
-                        "event",
-                        "delivered",
-                        "as",
-                        as,
-                        "seq",
-                        seq,
-                        "bytes",
-                        message.length,
-                        "wait_ms",
-                        millis),
+                line,
                 "Delivered: they have all %d bytes. The receipt took %d ms.%s"
                         .formatted(message.length, millis, where));
     }

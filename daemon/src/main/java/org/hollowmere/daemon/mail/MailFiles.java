@@ -36,7 +36,7 @@ final class MailFiles {
     private static final int HEAP_PER_CACHE = 32;
 
     /** @param token null for one copy */
-    record Plan(String name, Seed keys, @Nullable Token token, boolean salvages) {}
+    record Plan(String name, Seed keys, @Nullable Token token, boolean salvages, boolean publishes) {}
 
     private final DataDirectory directory;
     private final long quotaBytes;
@@ -56,6 +56,12 @@ final class MailFiles {
 
     /** It makes nothing but the keys. */
     Plan plan(String name, Placement wanted) throws Problem, Unsuitable {
+        if (wanted instanceof Placement.Publishing(Placement where, boolean publishes)) {
+            Plan plan = plan(name, where);
+            if (!publishes && plan.token == null)
+                throw new Unsuitable("A mailbox must publish, unless it has \"hosts\" and so a drop.");
+            return new Plan(name, plan.keys, plan.token, plan.salvages, publishes);
+        }
         boolean salvages = wanted instanceof Placement.Salvage;
         if ((wanted instanceof Placement.AsBefore || salvages) && !exists(name)) {
             throw new Unsuitable(
@@ -64,7 +70,12 @@ final class MailFiles {
         }
         Token token = wanted instanceof Placement.Hosts(Token given) ? renewed(name, given) : savedToken(name);
         if (wanted instanceof Placement.OneCopy && token != null) throw cannotMove();
-        return new Plan(name, directory.destinationKeys(name), token, salvages);
+        return new Plan(
+                name,
+                directory.destinationKeys(name),
+                token,
+                salvages,
+                token == null || Files.notExists(unpublishedMark(name)));
     }
 
     Storage openOneCopy(Plan plan) throws Problem, StorageFailure {
@@ -102,10 +113,10 @@ final class MailFiles {
     /** The token is saved only once its hosts have answered, so an {@code open} that fails leaves nothing. */
     Storage openHosted(Plan plan, Token token, RpcTransport transport, Runnable hangUp) throws Problem, StorageFailure {
         String name = plan.name();
-        var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, cacheRoom, newer -> trySave(name, newer));
+        var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, cacheRoom, newer -> trySave(plan, newer));
         Path file = directory.mailFile(name);
         try {
-            if (Files.exists(file)) move(name, token, hosted);
+            if (Files.exists(file)) move(plan, token, hosted);
             directory.markMailbox(name, false);
             return hosted;
         } catch (IOException e) {
@@ -117,6 +128,7 @@ final class MailFiles {
     void delete(String name) throws Problem, IOException {
         directory.markMailbox(name, false);
         if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
+        if (Files.exists(unpublishedMark(name))) PrivateFiles.delete(unpublishedMark(name));
         OneCopyStorage.delete(directory.mailFile(name));
     }
 
@@ -142,7 +154,8 @@ final class MailFiles {
      * With the token saved, the file is only ever copied again: nothing is read from it or added to it. So the hosts never
      * have mail that has since been acknowledged here.
      */
-    private void move(String name, Token token, HostedStorage hosted) throws Problem, StorageFailure, IOException {
+    private void move(Plan plan, Token token, HostedStorage hosted) throws Problem, StorageFailure, IOException {
+        String name = plan.name();
         try (Storage here = openOneCopy(name)) {
             long needed = HostedStorage.roomNeededFor(here);
             if (needed > token.quotaBytes()) {
@@ -152,7 +165,7 @@ final class MailFiles {
                         "Read some of its mail first, or ask for a token with a larger quota.");
             }
             if (Files.notExists(directory.hostsFile(name))) hosted.probe();
-            save(name, token);
+            save(plan, token);
             hosted.copyFrom(here);
         }
         directory.markMailbox(name, false);
@@ -182,7 +195,16 @@ final class MailFiles {
         }
     }
 
-    private synchronized void save(String name, Token token) throws Problem, IOException {
+    private Path unpublishedMark(String name) throws Problem {
+        return directory.hostsFile(name).resolveSibling(name + ".unpublished");
+    }
+
+    /** The mark comes first, since the next start publishes a mailbox that has a token and no mark. */
+    private synchronized void save(Plan plan, Token token) throws Problem, IOException {
+        String name = plan.name();
+        Path mark = unpublishedMark(name);
+        if (plan.publishes() && Files.exists(mark)) PrivateFiles.delete(mark);
+        if (!plan.publishes() && Files.notExists(mark)) PrivateFiles.replace(mark, new byte[0]);
         Path file = directory.hostsFile(name);
         String text = token.revealText() + "\n";
         if (Files.exists(file) && text.equals(Files.readString(file, StandardCharsets.ISO_8859_1))) return;
@@ -190,9 +212,9 @@ final class MailFiles {
     }
 
     /** The mail is safe without it. A mailbox that is moving saves its token itself, once it is known to fit. */
-    private void trySave(String name, Token token) {
+    private void trySave(Plan plan, Token token) {
         try {
-            if (Files.notExists(directory.mailFile(name))) save(name, token);
+            if (Files.notExists(directory.mailFile(plan.name()))) save(plan, token);
         } catch (Problem | IOException e) {
             LoggerFactory.getLogger("mail")
                     .warn("Cannot save a mailbox's token, so the next start may need it again: {}", e.getMessage());

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -18,7 +19,9 @@ import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Verdict;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.daemon.mail.hosts.HostedDrop;
 import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +53,14 @@ public final class Mailbox implements Destination.Listener {
     private final Destination destination;
     private final Timer loadingTimeout;
     private final Timer slowWrite;
+    private final Sleep sleep;
+    private final Runnable stopListening;
     private @Nullable StorageFailure unavailable;
     private @Nullable StorageFailure lastTrouble;
     private boolean isProbing;
     private boolean isCongested;
     private boolean hasBeenAnswered;
+    private boolean isWarm;
     private boolean hasHadTwin;
     private long readerLeftAt;
     private long renewedAt;
@@ -70,8 +76,14 @@ public final class Mailbox implements Destination.Listener {
         fullWarning = new FullMailboxWarning(plan.name(), plan.token() != null, loop::now);
         groupCommit = new GroupCommit(loop, jobs, budget, this::onStored);
         acks = new AckQueue(
-                loop, jobs, loop.router()::networkTime, () -> destination().isReady());
-        destination = loop.destinations().open(plan.keys(), true, this);
+                loop.whileOnline(),
+                jobs,
+                loop.router()::networkTime,
+                () -> destination().isReady());
+        sleep = loop.router().sleep();
+        destination = loop.destinations()
+                .open(plan.keys(), plan.publishes() && (plan.token() == null || !sleep.isEnabled()), this);
+        stopListening = sleep.listen(this::onOnline);
         slowWrite = loop.timer(this::onSlowWrite);
         renewedAt = loop.wallClock();
         readerLeftAt = loop.now();
@@ -80,6 +92,16 @@ public final class Mailbox implements Destination.Listener {
 
     public Destination destination() {
         return destination;
+    }
+
+    /** Null unless it has hosts. */
+    public @Nullable HostedDrop drop() {
+        return store().storage().drop().orElse(null) instanceof HostedDrop drop ? drop : null;
+    }
+
+    /** For a reader's letters to other drops. */
+    public Outbox newOutbox(Budget memory, Outbox.Listener listener) {
+        return new Outbox(Outbox.Host.of(loop, memory), new Outbox.Sender(plan.keys(), drop()), listener);
     }
 
     public long unbrokenSince() {
@@ -101,6 +123,7 @@ public final class Mailbox implements Destination.Listener {
         lastTrouble = unavailable;
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
         cursor.begin();
+        if (!sleep.isEnabled()) cursor.follow(loop);
         return cursor;
     }
 
@@ -122,7 +145,7 @@ public final class Mailbox implements Destination.Listener {
      */
     public void findReadersLabels(int limit, Consumer<List<String>> found) {
         MailboxCursor asker = Objects.requireNonNull(cursor);
-        Timer giveUp = loop.after(LONGEST_RETRYING_MILLIS, () -> {
+        Timer giveUp = loop.whileOnline().after(LONGEST_RETRYING_MILLIS, () -> {
             if (asker == cursor)
                 stopReader(
                         unavailable != null ? unavailable : Objects.requireNonNullElseGet(lastTrouble, this::whySlow));
@@ -203,6 +226,8 @@ public final class Mailbox implements Destination.Listener {
         return switch (wanted) {
             case Placement.AsBefore(), Placement.Salvage() -> true;
             case Placement.OneCopy() -> token == null;
+            case Placement.Publishing(Placement where, boolean publishes) ->
+                publishes == plan.publishes() && isAt(where);
             case Placement.Hosts(Token given) -> token != null && token.covers(given);
         };
     }
@@ -211,7 +236,13 @@ public final class Mailbox implements Destination.Listener {
         loadingTimeout.cancel();
         unavailable = null;
         jobs.onLoaded(store);
-        store.storage().prefetch();
+        jobs.run(
+                loaded -> {
+                    loaded.storage().prefetch();
+                    return loaded;
+                },
+                _ -> {},
+                _ -> {});
         probe();
         groupCommit.proceed();
     }
@@ -253,6 +284,7 @@ public final class Mailbox implements Destination.Listener {
     void close(Runnable then) {
         loadingTimeout.cancel();
         slowWrite.cancel();
+        stopListening.run();
         groupCommit.stop();
         destination.close();
         jobs.stop(then);
@@ -271,13 +303,23 @@ public final class Mailbox implements Destination.Listener {
             return;
         }
         List<String> queued = groupCommit.queuedReadersLabels();
-        jobs.run(
-                store -> store.readersLabels(limit),
-                labels -> {
-                    labels.addAll(queued);
-                    if (asker == cursor) found.accept(labels);
-                },
-                _ -> loop.after(StorageJobs.RETRY_MILLIS, () -> findLabelsFor(asker, limit, found)));
+        StorageJobs.Job<List<String>> job = store -> {
+            store.setDropOpen(true);
+            return store.readersLabels(limit);
+        };
+        Consumer<List<String>> onFound = labels -> {
+            labels.addAll(queued);
+            if (asker == cursor) found.accept(labels);
+        };
+        Consumer<StorageFailure> retry =
+                _ -> loop.after(StorageJobs.RETRY_MILLIS, () -> findLabelsFor(asker, limit, found));
+        if (isWarm) jobs.runNow(job, onFound, retry);
+        else jobs.run(job, onFound, retry);
+    }
+
+    private void onOnline() {
+        jobs.onOnline();
+        if (cursor != null) cursor.poll();
     }
 
     private void onTrouble(StorageFailure failure) {
@@ -286,8 +328,9 @@ public final class Mailbox implements Destination.Listener {
         onTrouble.accept(this, failure);
     }
 
+    /** A device that sleeps is always absent, and cannot afford to list everything again. */
     private boolean wasAbsent() {
-        return Math.abs(loop.wallClock() - renewedAt) > ABSENCE_MILLIS;
+        return !sleep.isEnabled() && Math.abs(loop.wallClock() - renewedAt) > ABSENCE_MILLIS;
     }
 
     /** Another router may have stored or acknowledged mail. */
@@ -322,7 +365,7 @@ public final class Mailbox implements Destination.Listener {
                 _ -> {
                     isProbing = false;
                     onNotAway(false);
-                    if (!hasBeenAnswered) jobs.run(MailStore::warmUp, _ -> {}, _ -> {});
+                    if (!hasBeenAnswered) jobs.run(Mailbox::warmUp, _ -> isWarm = true, _ -> {});
                     hasBeenAnswered = true;
                 },
                 failure -> {
@@ -333,6 +376,12 @@ public final class Mailbox implements Destination.Listener {
                         probe();
                     });
                 });
+    }
+
+    private static boolean warmUp(MailStore store) throws StorageFailure {
+        store.warmUp();
+        store.setDropOpen(true);
+        return true;
     }
 
     private void onNotAway(boolean congested) {

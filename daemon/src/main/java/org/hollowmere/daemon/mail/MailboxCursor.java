@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.Executor;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.MailStore;
@@ -24,13 +25,40 @@ public final class MailboxCursor {
 
     private record Fetched(List<Shown> messages, boolean hasSpent) {}
 
+    /** One of the pass's two kinds of mail, which are fetched side by side. */
+    private final class Source {
+        final StorageJobs.Job<List<Shown>> read;
+        boolean unread = true;
+        boolean fetching;
+
+        Source(StorageJobs.Job<List<Shown>> read) {
+            this.read = read;
+        }
+
+        void fetchIfUnread() {
+            if (fetching || !unread) return;
+            fetching = true;
+            unread = false;
+            jobs.run(
+                    store -> new Fetched(read.run(store), store.hasSpentParcels()),
+                    result -> onFetched(this, result),
+                    _ -> {
+                        fetching = false;
+                        unread = true;
+                        retry.after(StorageJobs.RETRY_MILLIS);
+                    });
+        }
+    }
+
     private final Reader reader;
+    private final Source direct;
+    private final Source inDrop;
     private final Timer retry;
     private final Timer closeAgain;
     private final StorageJobs jobs;
     private final MailStore.Pass pass;
     private final AckQueue acks;
-    /** One fetch, which is a page of the storage or what was kept of new mail. */
+    /** One fetch of each source, which is a page of the storage or what was kept of new mail. */
     private final Deque<Shown> fetched = new ArrayDeque<>();
     /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
     private final SequencedMap<String, Long> acknowledged = new LinkedHashMap<>();
@@ -38,8 +66,7 @@ public final class MailboxCursor {
     private final long shownBefore;
 
     private long shownUpTo;
-    private boolean unread = true;
-    private boolean fetching;
+
     private boolean closing;
     private boolean begun;
     private boolean ended;
@@ -54,6 +81,8 @@ public final class MailboxCursor {
         });
         this.jobs = jobs;
         this.pass = pass;
+        direct = new Source(_ -> pass.read());
+        inDrop = new Source(_ -> pass.readDrop());
         this.acks = acks;
         this.shownBefore = shownBefore;
         shownUpTo = shownBefore;
@@ -61,16 +90,11 @@ public final class MailboxCursor {
 
     /** Shows more messages, if there are any and the reader wants them. */
     public void proceed() {
-        if (!begun || ended || fetching || !reader.wantsMessages()) return;
+        if (!begun || ended || !reader.wantsMessages()) return;
         if (!fetched.isEmpty()) show();
-        if (!fetched.isEmpty() || !unread || !reader.wantsMessages()) return;
-        fetching = true;
-        unread = false;
-        jobs.run(store -> new Fetched(pass.read(), store.hasSpentParcels()), this::onFetched, _ -> {
-            fetching = false;
-            unread = true;
-            retry.after(StorageJobs.RETRY_MILLIS);
-        });
+        if (!fetched.isEmpty() || !reader.wantsMessages()) return;
+        direct.fetchIfUnread();
+        inDrop.fetchIfUnread();
     }
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
@@ -81,12 +105,22 @@ public final class MailboxCursor {
         return true;
     }
 
+    /** Mail for the drop is pushed from now on. */
+    void follow(Executor routersThread) {
+        pass.follow(() -> routersThread.execute(this::onNewsOfDrop));
+    }
+
+    void poll() {
+        pass.poll();
+        onNewsOfDrop();
+    }
+
     Reader reader() {
         return reader;
     }
 
     void onStored() {
-        unread = true;
+        direct.unread = true;
         proceed();
     }
 
@@ -102,17 +136,23 @@ public final class MailboxCursor {
     long end() {
         ended = true;
         closeAgain.cancel();
+        pass.end();
         fetched.clear();
         return shownUpTo;
     }
 
-    private void onFetched(Fetched result) {
-        fetching = false;
+    private void onNewsOfDrop() {
+        inDrop.unread = true;
+        proceed();
+    }
+
+    private void onFetched(Source source, Fetched result) {
+        source.fetching = false;
         if (result.hasSpent) acks.eraseSpent();
         if (ended) return;
-        unread |= !result.messages.isEmpty();
+        source.unread |= !result.messages.isEmpty();
         fetched.addAll(result.messages);
-        if (result.messages.isEmpty() && !closeAgain.isSet()) closeOtherLogs();
+        if (source == direct && result.messages.isEmpty() && !closeAgain.isSet()) closeOtherLogs();
         proceed();
     }
 

@@ -18,6 +18,9 @@ public sealed interface Placement {
     /** A mailbox that has one copy moves there. */
     record Hosts(Token token) implements Placement {}
 
+    /** There, with its address published or not. Otherwise that stays as it is. One that is not gets mail by its drop alone. */
+    record Publishing(Placement where, boolean publishes) implements Placement {}
+
     /** A new mailbox has not been given a place, or one that has a place cannot move to this one. */
     final class Unsuitable extends Exception {
         private static final long serialVersionUID = 1;

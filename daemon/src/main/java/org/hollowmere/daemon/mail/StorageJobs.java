@@ -1,5 +1,7 @@
 package org.hollowmere.daemon.mail;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.hollowmere.daemon.mail.box.MailStore;
@@ -21,6 +23,9 @@ final class StorageJobs {
     private final Executor threads;
     private final Consumer<StorageFailure> onTrouble;
     private @Nullable MailStore store;
+    /** On a device that sleeps, the jobs that wait for its next call. */
+    private final Queue<Runnable> awaitingCall = new ArrayDeque<>(0);
+
     private int running;
     private @Nullable Runnable whenIdle;
     private boolean isStopped;
@@ -45,8 +50,18 @@ final class StorageJobs {
         return isStopped;
     }
 
-    /** One of the two callbacks follows, on the router's thread. */
+    /** One of the two callbacks follows, on the router's thread. A device that sleeps does the job in a call. */
     <T> void run(Job<T> job, Consumer<T> onDone, Consumer<StorageFailure> onFailure) {
+        if (isStopped || loop.router().sleep().isOnline()) runNow(job, onDone, onFailure);
+        else awaitingCall.add(() -> runNow(job, onDone, onFailure));
+    }
+
+    void onOnline() {
+        while (!awaitingCall.isEmpty()) awaitingCall.remove().run();
+    }
+
+    /** For one that needs no network. */
+    <T> void runNow(Job<T> job, Consumer<T> onDone, Consumer<StorageFailure> onFailure) {
         MailStore loaded = store;
         if (isStopped || loaded == null) {
             var offline = new StorageFailure(Kind.UNAVAILABLE, "The mailbox is offline.", "Open it again.");
@@ -79,6 +94,7 @@ final class StorageJobs {
     /** No more work begins. The action follows when all has ended. */
     void stop(Runnable then) {
         isStopped = true;
+        onOnline();
         if (running == 0) then.run();
         else whenIdle = then;
     }

@@ -29,7 +29,8 @@ final class ErrorPage {
 
     private static String explain(Reason reason) {
         return switch (reason) {
-            case BAD_ADDRESS -> "The address is mistyped. Copy it again.";
+            case BAD_ADDRESS ->
+                "The address is mistyped. Copy it again. A site's address ends in .hollow: a drop's only takes mail.";
             case NOT_FOUND -> "The site is not online. Check the address, or try again later.";
             case PEER_RESTARTED -> "The site has just restarted. Try again.";
             case NOT_READY ->

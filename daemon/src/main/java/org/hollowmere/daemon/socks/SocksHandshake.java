@@ -13,6 +13,7 @@ import org.hollowmere.daemon.bytes.HostName;
 import org.hollowmere.daemon.bytes.LocalSocket;
 import org.hollowmere.daemon.bytes.Ports;
 import org.hollowmere.daemon.bytes.Splice;
+import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.node.Reactor;
 
 /** One client's handshake (RFC 1928 and RFC 1929), until its socket is spliced to a byte stream. */
@@ -126,7 +127,7 @@ final class SocksHandshake implements LocalSocket.Handler {
     }
 
     private void visit(String text, int port) {
-        if (!HostName.isInside(text)) {
+        if (!HostName.isInside(text) && !text.startsWith(DropAddress.PREFIX)) {
             fail(SocksReply.NOT_ALLOWED);
             return;
         }

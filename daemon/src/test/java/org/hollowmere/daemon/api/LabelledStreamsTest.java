@@ -21,6 +21,7 @@ import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.daemon.bytes.TestReactor;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +38,11 @@ class LabelledStreamsTest {
 
     /** Its destination refuses every new stream. */
     private static final class RefusingDestination implements DestinationBinding {
+        @Override
+        public Outbox outbox() {
+            throw new AssertionError("nothing is sent to a drop");
+        }
+
         @Override
         public Destination destination() {
             return (Destination) Proxy.newProxyInstance(
@@ -70,7 +76,7 @@ class LabelledStreamsTest {
                         Rejection.class,
                         () -> labelledStreams.send(
                                 label,
-                                PEER,
+                                new Recipient.Online(PEER),
                                 message,
                                 new RefusingDestination(),
                                 new ApiReply(1, outputQueue, () -> null)))

@@ -98,8 +98,16 @@ class MailboxBindingTest {
         var reply = new ApiReply(1, outputQueue, () -> null);
         var open = new PendingOpen(reply, loop, () -> Rejection.notReady(mailbox.destination()), () -> {});
         var streams = new LabelledStreams(loop, outputQueue, new Budget(MIB));
-        var binding =
-                new MailboxBinding(mailbox, Long.MAX_VALUE, loop, open, streams, outputQueue, () -> {}, () -> false);
+        var binding = new MailboxBinding(
+                mailbox,
+                mailbox.newOutbox(new Budget(0), streams),
+                Long.MAX_VALUE,
+                loop,
+                open,
+                streams,
+                outputQueue,
+                () -> {},
+                () -> false);
         binding.onReadable();
         return binding;
     }

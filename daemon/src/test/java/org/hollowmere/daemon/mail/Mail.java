@@ -39,7 +39,7 @@ final class Mail {
     }
 
     static Mailbox online(Daemon daemon, String name, MailStore store) throws Exception {
-        var plan = new MailFiles.Plan(name, daemon.directory().destinationKeys(name), null, false);
+        var plan = new MailFiles.Plan(name, daemon.directory().destinationKeys(name), null, false, true);
         return daemon.loop()
                 .submit(() -> {
                     try {

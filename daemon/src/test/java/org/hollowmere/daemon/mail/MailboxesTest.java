@@ -299,7 +299,7 @@ class MailboxesTest {
     @Test
     void aMailboxThatIsSlowToLoadTellsItsSendersSo() throws Exception {
         var answers = new LinkedBlockingQueue<>();
-        var plan = new MailFiles.Plan("box", daemon.directory().destinationKeys("box"), null, false);
+        var plan = new MailFiles.Plan("box", daemon.directory().destinationKeys("box"), null, false, true);
 
         daemon.loop().execute(() -> {
             try {

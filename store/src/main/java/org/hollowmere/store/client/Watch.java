@@ -22,6 +22,7 @@ import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Format;
 import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,10 @@ public final class Watch implements AutoCloseable {
      * One answer of one host.
      *
      * @param entries verified, in the order in which that host has stored them. The other hosts will give them too.
-     * @param mayHaveMissed the watch at that host has just begun, or has left out a record that was too long
+     * @param omitted the ids of records that were too long to be given, on that host's word
+     * @param mayHaveMissed the watch at that host has just begun
      */
-    public record News(Address host, List<Entry> entries, boolean mayHaveMissed) {}
+    public record News(Address host, List<Entry> entries, List<RecordId> omitted, boolean mayHaveMissed) {}
 
     private final GroupClient group;
     private final Format format;
@@ -129,17 +131,18 @@ public final class Watch implements AutoCloseable {
             try {
                 Response.Listing listing = sent.await(Duration.ZERO).as(Response.Listing.class);
                 var entries = new ArrayList<Entry>();
+                var omitted = new ArrayList<RecordId>();
                 for (Listed line : listing.lines()) {
                     if (line.bytes().length > 0) entries.add(format.verify(line.bytes()));
+                    else omitted.add(line.id());
                 }
                 if (listing.next().equals(Place.START) || !entries.stream().allMatch(selection::includes))
                     throw new Malformed("it is not what was watched");
                 boolean isFirst = place.equals(Place.START);
-                boolean mayHaveMissed = listing.next().log() != place.log()
-                        || entries.size() < listing.lines().size();
+                boolean mayHaveMissed = listing.next().log() != place.log();
                 place = listing.next();
-                if (mayHaveMissed || !entries.isEmpty())
-                    untaken.add(new News(channel.address(), entries, mayHaveMissed));
+                if (mayHaveMissed || !listing.lines().isEmpty())
+                    untaken.add(new News(channel.address(), entries, omitted, mayHaveMissed));
                 return isFirst || !listing.lines().isEmpty() || Futures.hasPassed(timeouts.response(), sentAt);
             } catch (IOException | Malformed _) {
                 return false;

@@ -80,7 +80,7 @@ public final class MailStore implements AutoCloseable {
 
     /** One reader's way through the mail: first that of other runs, and then this run's as it comes. */
     public final class Pass {
-        private final long id = passes.incrementAndGet();
+        private final long id;
         /** What is marked as shown outlasts a failure in the middle of its page. */
         private final List<Shown> found = new ArrayList<>();
 
@@ -89,6 +89,41 @@ public final class MailStore implements AutoCloseable {
         private boolean inOthers;
         private Position after = Position.START;
         private long ownUpTo;
+        private final Drop.@Nullable Walk letters = newWalk();
+        private final List<Shown> foundInDrop = new ArrayList<>();
+        private long looksForDrop = -1;
+
+        private Pass(long id) {
+            this.id = id;
+        }
+
+        /** As {@link #read}, for the drop. A second thread may do this, so that neither kind of mail waits for the other. */
+        public List<Shown> readDrop() throws StorageFailure {
+            if (letters == null) return List.of();
+            return checked(() -> {
+                long wanted = looksWanted.get();
+                if (looksForDrop < wanted) load();
+                looksForDrop = wanted;
+                while (foundInDrop.isEmpty() && letters.step(new DropIndexer(parcels, id, foundInDrop))) {}
+                List<Shown> shown = List.copyOf(foundInDrop);
+                foundInDrop.clear();
+                return shown;
+            });
+        }
+
+        /** Has the next read ask the hosts for the drop's new letters. Any thread may call it. */
+        public void poll() {
+            if (letters != null) letters.poll();
+        }
+
+        /** As {@link Drop.Walk#follow}, until it is ended. */
+        public void follow(Runnable onNews) {
+            if (letters != null) letters.follow(onNews);
+        }
+
+        public void end() {
+            if (letters != null) letters.close();
+        }
 
         /** Another router has the same keys, and may have stored mail. Any thread may call it. */
         public void lookAgain() {
@@ -185,6 +220,7 @@ public final class MailStore implements AutoCloseable {
             ParcelIndex.PARCELS,
             ParcelIndex.BY_LABEL,
             ParcelIndex.SPENT,
+            ParcelIndex.ERASED,
             ParcelIndex.NOTES);
     private final OwnRecords own;
     private final KeyIndex keys;
@@ -199,6 +235,10 @@ public final class MailStore implements AutoCloseable {
     private volatile long ownIndexedUpTo;
     private volatile Position searchedUpTo = Position.START;
     private volatile long sweptAt;
+    /** The latest reader's way through the drop, and another for acks that are ahead of that. */
+    private volatile Drop.@Nullable Walk readersWalk;
+
+    private volatile Drop.@Nullable Walk search;
 
     public MailStore(Storage storage) {
         this.storage = storage;
@@ -206,6 +246,7 @@ public final class MailStore implements AutoCloseable {
         keys = new KeyIndex(storage, scratch, own);
         parcels = new ParcelIndex(scratch, keys, own);
         recovery = storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, keys) : null;
+        readersWalk = search = newWalk();
     }
 
     public Storage storage() {
@@ -269,7 +310,10 @@ public final class MailStore implements AutoCloseable {
 
     public Pass newPass() {
         own.keep(true);
-        return new Pass();
+        var pass = new Pass(passes.incrementAndGet());
+        readersWalk = pass.letters;
+        search = newWalk();
+        return pass;
     }
 
     /** Another router has the same keys, and may have stored or acknowledged mail. Any thread may call it. */
@@ -296,6 +340,13 @@ public final class MailStore implements AutoCloseable {
         own.keep(false);
     }
 
+    /** Returns once its drop takes letters, or else refuses them. Without hosts it has none. */
+    public void setDropOpen(boolean isOpen) throws StorageFailure {
+        Drop drop = storage.drop().orElse(null);
+        if (drop != null && isOpen) drop.open();
+        else if (drop != null) drop.shut();
+    }
+
     /** The labels of stored messages that a reader chose, and not the router. */
     public List<String> readersLabels(int limit) throws StorageFailure {
         loadNotes();
@@ -318,6 +369,7 @@ public final class MailStore implements AutoCloseable {
                     if (System.nanoTime() - began > LONGEST_SEARCH.toNanos()) throw stillSearching();
                     warmUp();
                 }
+                searchDrop(ack.getKey(), ack.getValue(), began);
                 removal.acknowledge(ack.getKey(), ack.getValue(), shownUpTo);
             }
             removal.finish();
@@ -334,7 +386,8 @@ public final class MailStore implements AutoCloseable {
         long unseen = own.oldestAfter(ownIndexedUpTo, networkTime);
         sweptAt = networkTime;
         try {
-            long oldest = parcels.oldestOr(unseen);
+            Drop drop = storage.drop().orElse(null);
+            long oldest = parcels.oldestOr(drop == null ? unseen : drop.oldestOr(unseen));
             for (List<Name> names = keys.expiredBy(oldest); !names.isEmpty(); names = keys.expiredBy(oldest)) {
                 storage.erase(names);
                 keys.onErased(names);
@@ -348,7 +401,8 @@ public final class MailStore implements AutoCloseable {
 
     /** Whether it holds no message that a reader would be shown. There must be no reader. */
     public boolean isEmpty() throws StorageFailure {
-        return new Pass().read().isEmpty();
+        var pass = new Pass(-passes.incrementAndGet());
+        return pass.read().isEmpty() && pass.readDrop().isEmpty();
     }
 
     /** Of a mailbox that is being deleted: its keys and notes. Mail that has come meanwhile is left. */
@@ -385,6 +439,21 @@ public final class MailStore implements AutoCloseable {
             if (recovery != null) recovery.onNotesLoaded();
             keys.load();
             isLoaded = true;
+        }
+    }
+
+    private Drop.@Nullable Walk newWalk() {
+        return storage.drop().map(Drop::walk).orElse(null);
+    }
+
+    private void searchDrop(String label, long seq, long began) throws StorageFailure, Malformed {
+        Drop.Walk readers = readersWalk;
+        Drop.Walk walk = search;
+        if (readers == null || walk == null || !StreamLabels.isRouters(label)) return;
+        while (!readers.hasReachedEnd() && !parcels.reaches(label, seq)) {
+            if (System.nanoTime() - began > LONGEST_SEARCH.toNanos()) throw stillSearching();
+            if (!isLoaded) load();
+            if (!walk.step(new DropIndexer(parcels, 0, new ArrayList<>()))) return;
         }
     }
 

@@ -21,6 +21,12 @@ final class ParcelIndex {
     static final String NOTES =
             "CREATE TABLE notes (position BLOB PRIMARY KEY, label TEXT, acknowledged INTEGER) WITHOUT ROWID";
 
+    /** The letters of the drop that it has lately erased, which a slow host may yet list or push. */
+    static final String ERASED = "CREATE TABLE erased (id INTEGER PRIMARY KEY, position BLOB UNIQUE)";
+
+    /** It remembers so many, and all that are less than three minutes older than the one that it erases. */
+    private static final int REMEMBERED_ERASURES = 16_384;
+
     private static final String ROWS = """
             SELECT position, id, p.label, first, end, number, keys, pass, coalesce(acknowledged, -1)
             FROM parcels p LEFT JOIN notes USING (position) WHERE\s""";
@@ -50,6 +56,7 @@ final class ParcelIndex {
     private final KeyIndex keys;
     private final OwnRecords own;
     private long nextNumber = 1;
+    private long erasures;
 
     ParcelIndex(Scratch scratch, KeyIndex keys, OwnRecords own) {
         this.scratch = scratch;
@@ -61,12 +68,18 @@ final class ParcelIndex {
         return Position.read(new WireReader(row.getBytes(1)));
     }
 
-    /** Returns the messages that this pass has yet to show. Pass 0 shows none. */
-    synchronized List<Shown> add(Parcel parcel, long pass) throws StorageFailure {
+    /** Returns the messages that this pass has yet to show. Pass 0 shows none. A parcel keeps the mark of the latest reader's. */
+    List<Shown> add(Parcel parcel, long pass) throws StorageFailure {
+        return add(parcel, pass, own.has(parcel.position()));
+    }
+
+    /** @param isNew whether no other run can have shown it */
+    synchronized List<Shown> add(Parcel parcel, long pass, boolean isNew) throws StorageFailure {
+        if (wasErased(parcel.position())) return List.of();
         List<Row> known = rows("position = ?", parcel.position());
         if (!known.isEmpty() && (pass == 0 || known.getFirst().pass == pass)) return List.of();
         long first = parcel.letters().getFirst().seq();
-        long number = known.isEmpty() ? number(parcel) : known.getFirst().number;
+        long number = known.isEmpty() ? (isNew ? number(parcel) : 0) : known.getFirst().number;
         long acknowledged = scratch.number("SELECT max(acknowledged) FROM notes WHERE position = ?", parcel.position());
 
         var shown = new ArrayList<Shown>();
@@ -84,7 +97,7 @@ final class ParcelIndex {
             shown.add(new Shown(message, number == 0 ? 0 : number + letter.seq() - first));
         }
         scratch.update(
-                "INSERT INTO parcels VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT DO UPDATE SET pass = ?8, spent = ?9",
+                "INSERT INTO parcels VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT DO UPDATE SET pass = max(pass, ?8), spent = ?9",
                 parcel.position(),
                 parcel.label().toString(),
                 first,
@@ -95,6 +108,16 @@ final class ParcelIndex {
                 pass,
                 shown.isEmpty());
         return shown;
+    }
+
+    /** Whether that pass has no need of a letter. Pass 0 has met whatever any has. */
+    synchronized boolean hasMet(Position letter, long pass) throws StorageFailure {
+        return wasErased(letter)
+                || scratch.number(
+                                "SELECT count(*) FROM parcels WHERE position = ? AND (spent OR ? IN (0, pass))",
+                                letter,
+                                pass)
+                        > 0;
     }
 
     void add(Note note) throws StorageFailure {
@@ -135,10 +158,20 @@ final class ParcelIndex {
     synchronized void onErased(Position parcel) throws StorageFailure {
         scratch.update("DELETE FROM parcels WHERE position = ?", parcel);
         scratch.update("DELETE FROM notes WHERE position = ?", parcel);
+        if (!parcel.isInDrop()) return;
+        scratch.update("REPLACE INTO erased VALUES (?, ?)", ++erasures, parcel);
+        if (erasures % REMEMBERED_ERASURES != 0) return;
+        scratch.update(
+                "DELETE FROM erased WHERE id <= ? AND position < ?",
+                erasures - REMEMBERED_ERASURES,
+                new Position(parcel.began() - 180, 0, 0));
+    }
+
+    private boolean wasErased(Position parcel) throws StorageFailure {
+        return parcel.isInDrop() && scratch.number("SELECT count(*) FROM erased WHERE position = ?", parcel) > 0;
     }
 
     private long number(Parcel parcel) {
-        if (!own.has(parcel.position())) return 0;
         long first = nextNumber;
         nextNumber +=
                 parcel.letters().getLast().seq() - parcel.letters().getFirst().seq() + 1;

@@ -17,8 +17,17 @@ public record Position(long began, long writer, long count) implements Comparabl
     /** Before every record. */
     public static final Position START = new Position(0, 0, 0);
 
+    /** Of a letter in the {@link Drop}, which has its time and its hash there. No writer's count is negative. */
+    public static Position inDrop(long seconds, long high, long low) {
+        return new Position(seconds, high, low | Long.MIN_VALUE);
+    }
+
     public static Position read(WireReader in) throws Malformed {
         return new Position(in.u32(), in.i64(), in.i64());
+    }
+
+    public boolean isInDrop() {
+        return count < 0;
     }
 
     public byte[] toBytes() {

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail.box;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.node.Deadline;
 
@@ -55,6 +56,11 @@ public interface Storage extends AutoCloseable {
     /** The highest {@link Position#began} that it knows of without asking. New mail goes behind it, whatever the clock says. */
     default long newestEpoch() {
         return 0;
+    }
+
+    /** Only hosts can keep one. */
+    default Optional<? extends Drop> drop() {
+        return Optional.empty();
     }
 
     /** Returns once it is known to answer. */

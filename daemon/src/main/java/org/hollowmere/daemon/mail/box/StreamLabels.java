@@ -18,7 +18,11 @@ public final class StreamLabels {
     private StreamLabels() {}
 
     public static String next() {
-        return PREFIX + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+        return of(ThreadLocalRandom.current().nextLong());
+    }
+
+    public static String of(long number) {
+        return PREFIX + HexFormat.of().toHexDigits(number);
     }
 
     public static boolean isRouters(String label) {

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail.hosts;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -9,23 +10,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.client.Index;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
+import org.hollowmere.store.client.Watch;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +84,10 @@ final class HostCalls implements AutoCloseable {
         this.token = token;
         this.onAnswered = onAnswered;
         patience = network.timeouts().retry().multipliedBy(RETRIES_OF_PATIENCE);
+    }
+
+    List<Address> addresses() {
+        return token.view().hosts();
     }
 
     long unbrokenSince() {
@@ -131,12 +142,16 @@ final class HostCalls implements AutoCloseable {
 
     /** Pages start short, and grow while they come quickly. After the first, which shows who answers, only one host sends bodies. */
     Slice scan(Tag box, Optional<RecordId> after) throws StorageFailure {
+        return scan(box, NO_CREDENTIAL, after);
+    }
+
+    Slice scan(Tag box, byte[] credential, Optional<RecordId> after) throws StorageFailure {
         Duration slow = network.timeouts().straggler();
         LastPage last = lastPage;
         boolean isFirst = last == null || Futures.hasPassed(slow, last.endedAt);
         int bytes = last == null || isFirst ? SHORT_PAGE_BYTES : last.nextBytes;
         long began = Platform.current().nanoTime();
-        Slice slice = scan(longReads, new Request.Scan(NO_CREDENTIAL, box, after, bytes, isFirst));
+        Slice slice = scan(longReads, new Request.Scan(credential, box, after, bytes, isFirst));
         double growth = Math.min(
                 slice.next().isPresent() ? 8 : 1,
                 slow.toNanos() / 2.0 / Futures.since(began).toNanos());
@@ -160,6 +175,51 @@ final class HostCalls implements AutoCloseable {
 
     Receipts writeToAll(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
         return call(_ -> longWrites.write(entries, credential, Patience.all(limit)), limit);
+    }
+
+    /** On its own, since its credential cannot be joined with others. */
+    Receipts writeBack(List<Entry> entries, byte[] credential) throws StorageFailure {
+        return call(wait -> longWrites.write(entries, credential, wait), patience.multipliedBy(4));
+    }
+
+    /** Confirmed. With {@code ofAll}, the third host is given some time too. */
+    Receipts check(List<RecordId> ids, boolean ofAll) throws StorageFailure {
+        Receipts receipts = call(wait -> shortCalls.check(ids, ofAll ? Patience.all(wait.limit()) : wait), patience);
+        confirm(receipts.answered());
+        return receipts;
+    }
+
+    Watch watch(Selection selection, byte[] credential) {
+        return shortCalls.watch(selection, credential);
+    }
+
+    Optional<Entry> get(RecordId id) throws StorageFailure {
+        return call(
+                wait -> longReads.get(id, new Patience(Assurance.ONE_HOST, Assurance.CONFIRMED, wait.limit())),
+                patience.multipliedBy(4));
+    }
+
+    /** Those that this host gives, and that verify. It does not fail. */
+    List<Entry> getFrom(Address host, List<RecordId> ids) {
+        var entries = new ArrayList<Entry>();
+        var format = new MailFormat(token.group());
+        try (HostChannel channel = shortCalls.connect(host)) {
+            HostChannel.Answer answer =
+                    channel.send(new Request.Get(ids)).await(network.timeouts().straggler());
+            for (byte[] record : answer.as(Response.Records.class).each()) entries.add(format.verify(record));
+        } catch (IOException | Malformed _) {
+            // It has shown no more.
+        }
+        entries.removeIf(entry -> !ids.contains(entry.id()));
+        return entries;
+    }
+
+    /** Whether every host that has answered a scan has listed that record. */
+    static boolean isListedByAll(Found found, Slice slice) {
+        long catchingUp = slice.quorum().failures().values().stream()
+                .filter(why -> why.reason() == Refusal.Reason.CATCHING_UP)
+                .count();
+        return found.holders() >= slice.quorum().standings().size() + catchingUp;
     }
 
     /** Fails unless some host shows it. */

@@ -49,6 +49,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     private static final Name RESTORED = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 1));
 
     private final HostCalls hosts;
+    private final HostedDrop drop;
     private final Map<Section, SectionCache> caches = new EnumMap<>(Section.class);
     private final Runnable hangUp;
     private final MailFormat.Sealer sealer;
@@ -72,6 +73,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
             AtomicLong cacheRoom,
             Consumer<Token> onAnswered) {
         hosts = new HostCalls(network, token, onAnswered);
+        drop = new HostedDrop(hosts, network.address(), keys, token);
         for (Section section : Section.values()) caches.put(section, new SectionCache(cacheRoom));
         this.hangUp = hangUp;
         sealer = new MailFormat.Sealer(keys, token);
@@ -163,6 +165,11 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     }
 
     @Override
+    public Optional<HostedDrop> drop() {
+        return Optional.of(drop);
+    }
+
+    @Override
     public Receipt receipt() {
         return Receipt.STORED;
     }
@@ -251,7 +258,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
 
     @Override
     public void erase(List<Name> names) throws StorageFailure {
-        put(names.stream().map(name -> unsealed(RecordType.TOMBSTONE, name)).toList());
+        put(names.stream().map(this::tombstone).toList());
         for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
@@ -268,6 +275,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
 
     @Override
     public boolean keep(Position parcel) throws StorageFailure {
+        if (parcel.isInDrop()) return drop.keep(parcel);
         List<Item> items =
                 list(Section.PARCELS, parcel.withCount(parcel.count() - 1)).items();
         if (items.isEmpty() || !items.getFirst().name().position().equals(parcel)) return false;
@@ -334,11 +342,17 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     @Override
     public void compact(long networkTime) throws StorageFailure {
         long ofParcels = floorBelow(Section.PARCELS, networkTime);
-        long ofKeys = floorBelow(Section.KEYS, networkTime);
+        Map<Section, Long> floors = Map.of(
+                Section.PARCELS,
+                ofParcels,
+                Section.NOTES,
+                drop.oldestOr(1000 * ofParcels) / 1000,
+                Section.KEYS,
+                floorBelow(Section.KEYS, networkTime));
         for (RecordType type : List.of(RecordType.FLOOR, RecordType.FLOOR_OF_TOMBSTONES)) {
             put(SECTIONS.stream()
-                    .map(section -> unsealed(
-                            type, new Name(section, new Position(section == Section.KEYS ? ofKeys : ofParcels, 0, 0))))
+                    .map(section ->
+                            unsealed(type, new Name(section, new Position(floors.getOrDefault(section, 0L), 0, 0))))
                     .toList());
         }
     }
@@ -363,13 +377,10 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
      * that are erased. One host's word is not taken for that.
      */
     private Set<RecordId> repair(Slice slice) throws StorageFailure {
-        long listings = slice.quorum().standings().size()
-                + slice.quorum().failures().values().stream()
-                        .filter(why -> why.reason() == Refusal.Reason.CATCHING_UP)
-                        .count();
+
         var erased = new HashSet<RecordId>();
         for (List<Entry> some : batches(slice.found().stream()
-                .filter(it -> it.holders() < listings)
+                .filter(it -> !HostCalls.isListedByAll(it, slice))
                 .map(Found::entry)
                 .toList())) {
             Receipts receipts = hosts.write(some);
@@ -405,6 +416,12 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
                     && held.values().stream().flatMap(List::stream).allMatch(Holding::isAbsent);
             throw isRefused && e.kind() != Kind.UNAVAILABLE && e.kind() != Kind.CONGESTED ? e.withNothingWritten() : e;
         }
+    }
+
+    private Entry tombstone(Name name) {
+        return name.section() == Section.PARCELS && name.position().isInDrop()
+                ? drop.acknowledgement(name.position())
+                : unsealed(RecordType.TOMBSTONE, name);
     }
 
     private Entry unsealed(RecordType type, Name name) {

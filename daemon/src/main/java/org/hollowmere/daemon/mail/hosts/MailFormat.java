@@ -16,6 +16,7 @@ import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Section;
+import org.hollowmere.daemon.mail.drop.DropFormat;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Chunks;
@@ -174,6 +175,11 @@ public final class MailFormat implements Format {
     public Entry verify(byte[] bytes) throws Malformed {
         if (bytes.length > Entry.MAX_BYTES) throw new Malformed("a record is too long");
         if (bytes.length == Revocation.SIZE) return Revocation.verify(bytes, group);
+        if (DropFormat.isOfDrop(bytes)) {
+            Entry entry = DropFormat.verify(bytes);
+            if (entry.kind() == DropFormat.REGISTRATION) Registration.verifyTerms(bytes, group);
+            return entry;
+        }
         var in = new WireReader(bytes);
         byte[] signature = in.bytes(Crypto.SIGNATURE);
         Encoding.version(in, VERSION, VERSION);

@@ -9,6 +9,9 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.mail.box.Position;
+import org.hollowmere.daemon.mail.drop.DropFormat;
+import org.hollowmere.daemon.mail.drop.DropKey;
+import org.hollowmere.daemon.mail.drop.Postage;
 import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.disk.Policy;
@@ -50,6 +53,7 @@ public final class MailPolicy implements Policy {
     private record Write(byte[] credential, Map<Integer, Due> deadlines) {}
 
     private final MailFormat format;
+    private final DropPolicy drops;
     private final long hostQuota;
     /** The least {@link #burdenOf} that each revoked tenant has had during this run. It is used under the disk's lock. */
     private final Map<Tag, Long> leastBurdens = new HashMap<>();
@@ -60,6 +64,7 @@ public final class MailPolicy implements Policy {
 
     public MailPolicy(GroupId group, long hostQuota) {
         format = new MailFormat(group);
+        drops = new DropPolicy(hostQuota);
         this.hostQuota = hostQuota;
     }
 
@@ -80,6 +85,7 @@ public final class MailPolicy implements Policy {
     @Override
     public Admission admit(Entry entry, byte[] credential, Today today) {
         if (entry.bytes().length == Revocation.SIZE) return Admission.GRANTED;
+        if (DropFormat.isOfDrop(entry.bytes())) return forDrop(entry, credential);
         Grant grant = MailFormat.grantOf(entry);
         Admission upkeep = holdings -> forUpkeep(entry, grant, holdings);
         if (entry.kind() != RecordType.SEALED.ordinal()) return upkeep;
@@ -101,11 +107,45 @@ public final class MailPolicy implements Policy {
         }
     }
 
-    /** Only a box whose tag the caller knows. */
+    @Override
+    public void verifyCopy(Entry entry) throws Malformed {
+        if (entry.kind() == DropFormat.PAID && Postage.paid(entry) == 0)
+            throw new Malformed("a letter is not paid for");
+    }
+
+    @Override
+    public Tag accountOf(Entry entry, Holdings holdings) throws IOException {
+        return DropFormat.isOfDrop(entry.bytes()) ? DropPolicy.accountOf(entry, holdings) : entry.account();
+    }
+
+    @Override
+    public boolean hides(RecordId id, Holdings holdings) throws IOException {
+        return DropPolicy.hides(id, holdings);
+    }
+
+    /** Only a box whose tag the caller knows. Senders know a drop's, so that takes its owner's credential. */
     @Override
     public Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving) {
+        if (selection.boxes().size() != 1) return Optional.empty();
+        Tag box = selection.boxes().getFirst();
         return Optional.of(selection)
-                .filter(it -> it.kinds().isEmpty() && it.boxes().size() == 1);
+                .filter(it -> DropKey.isOfAnyDrop(box)
+                        ? DropPolicy.mayList(caller, box, credential)
+                        : it.kinds().isEmpty());
+    }
+
+    private Admission forDrop(Entry entry, byte[] credential) {
+        if (!DropFormat.isLetter(entry)) return drops.forOwnersRecord(entry);
+        RpcTransport clock = network;
+        try {
+            return clock == null
+                    ? Admission.refusing(Reason.CATCHING_UP)
+                    : drops.forLetter(entry, credential, clock.now());
+        } catch (IOException _) {
+            return Admission.refusing(Reason.CATCHING_UP);
+        } catch (Malformed _) {
+            return Admission.refusing(Reason.INVALID);
+        }
     }
 
     private Optional<Refusal> forNewMail(Entry entry, Grant grant, Holdings holdings) throws IOException {
@@ -114,9 +154,13 @@ public final class MailPolicy implements Policy {
                 || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepBytes(grant) / 2) {
             return refuse(Reason.QUOTA);
         }
-        boolean fits =
-                holdings.bytes() + entry.size() <= hostQuota && entry.size() + KEPT_FREE_BYTES <= holdings.freeDisk();
-        return fits ? Optional.empty() : refuse(Reason.DISK_FULL);
+        return fits(entry, holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
+    }
+
+    /** Another host can make up records for drops that no tenant has. Those keep out no mail while the disk has room. */
+    static boolean fits(Entry entry, Holdings holdings, long limit) throws IOException {
+        return holdings.bytes() - holdings.bytesOf(DropFormat.NO_TENANT) + entry.size() <= limit
+                && entry.size() + KEPT_FREE_BYTES <= holdings.freeDisk();
     }
 
     /** A reader also writes back mail that only one host has. */
@@ -171,15 +215,15 @@ public final class MailPolicy implements Policy {
         return clock.latest();
     }
 
-    private static boolean isRevoked(Grant grant, Holdings holdings) throws IOException {
+    static boolean isRevoked(Grant grant, Holdings holdings) throws IOException {
         return !holdings.holding(Revocation.idFor(grant.tenant())).isAbsent();
     }
 
-    private static long upkeepBytes(Grant grant) {
+    static long upkeepBytes(Grant grant) {
         return UPKEEP_PER_MAIL * grant.quotaBytes() + UPKEEP_BYTES;
     }
 
-    private static Optional<Refusal> refuse(Reason reason) {
+    static Optional<Refusal> refuse(Reason reason) {
         return Optional.of(Refusal.of(reason));
     }
 }

@@ -1,0 +1,40 @@
+package org.hollowmere.daemon.mail.hosts;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+
+/** Calls to the hosts that go on beside their caller. */
+final class Background {
+    @FunctionalInterface
+    interface Call<T> {
+        T make() throws StorageFailure;
+    }
+
+    private Background() {}
+
+    static <T> CompletableFuture<T> start(Call<T> call) {
+        var result = new CompletableFuture<T>();
+        Platform.current().start(() -> {
+            try {
+                result.complete(call.make());
+            } catch (StorageFailure | RuntimeException e) {
+                result.completeExceptionally(e);
+                if (e instanceof RuntimeException bug) throw bug;
+            }
+        });
+        return result;
+    }
+
+    static <T> T await(CompletableFuture<T> result) throws StorageFailure {
+        try {
+            return Futures.await(result);
+        } catch (IOException e) {
+            throw e.getCause() instanceof StorageFailure failure
+                    ? failure
+                    : new StorageFailure(StorageFailure.Kind.UNAVAILABLE, "The mailbox is offline.", "Open it again.");
+        }
+    }
+}

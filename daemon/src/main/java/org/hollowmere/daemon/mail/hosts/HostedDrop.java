@@ -1,0 +1,172 @@
+package org.hollowmere.daemon.mail.hosts;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.daemon.mail.box.Drop;
+import org.hollowmere.daemon.mail.box.Position;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.drop.DropKey;
+import org.hollowmere.daemon.mail.drop.DropSecrets;
+import org.hollowmere.daemon.mail.drop.Letter;
+import org.hollowmere.daemon.mail.drop.Pass;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/** A drop, for one run of its owner's mailbox. Any thread may use it. */
+public final class HostedDrop implements Drop {
+    /** By which two routers' clocks may differ. */
+    private static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
+
+    private final HostCalls hosts;
+    private final Token token;
+    private final DropSecrets secrets;
+    private final byte[] credential;
+    private final PassBook passes;
+    private final long startedAt = Platform.current().nanoTime();
+
+    /** Its result is the hosts' {@code unbroken_since}. When that moves, they may have lost the registration. */
+    private @Nullable CompletableFuture<Long> opening;
+
+    private volatile boolean lacksLetter;
+
+    HostedDrop(HostCalls hosts, Address caller, Seed keys, Token token) {
+        this.hosts = hosts;
+        this.token = token;
+        secrets = new DropSecrets(keys, token.group());
+        credential = secrets.credential(caller);
+        passes = new PassBook(hosts, secrets);
+    }
+
+    /** With the newest hosts that it knows. */
+    public DropAddress address() {
+        return secrets.address(hosts.addresses());
+    }
+
+    /** For the letters that this mailbox sends. */
+    public Letter.ReplyTo replyTo(int today) {
+        return new Letter.ReplyTo(address(), secrets.pass(today));
+    }
+
+    public Optional<Pass> passFor(DropKey other) {
+        return passes.find(other);
+    }
+
+    /** Whether letters wait behind one that two hosts have confirmed, and that none of those which answer shows. */
+    public boolean lacksLetter() {
+        return lacksLetter;
+    }
+
+    @Override
+    public void open() throws StorageFailure {
+        Background.await(beginOpening());
+    }
+
+    @Override
+    public void shut() throws StorageFailure {
+        open(); // Or an opening that is under way could come last.
+        synchronized (this) {
+            opening = null;
+        }
+        register(false);
+    }
+
+    @Override
+    public Walk walk() {
+        return new DropWalk(hosts, this, secrets, credential);
+    }
+
+    synchronized CompletableFuture<Long> beginOpening() {
+        if (opening != null
+                && (!opening.isDone()
+                        || (!opening.isCompletedExceptionally() && opening.join() == hosts.unbrokenSince())))
+            return opening;
+        CompletableFuture<Boolean> loading = Background.start(() -> passes.load(credential));
+        opening = Background.start(() -> {
+            long since = -1;
+            try {
+                register(true);
+                since = hosts.unbrokenSince();
+            } catch (StorageFailure e) {
+                // A mailbox that is full or revoked must still be read.
+                if (e.kind() == StorageFailure.Kind.UNAVAILABLE || e.kind() == StorageFailure.Kind.CONGESTED) throw e;
+            }
+            Background.await(loading);
+            return since;
+        });
+        return opening;
+    }
+
+    @Override
+    public long oldestOr(long time) throws StorageFailure {
+        List<Found> oldest = hosts.scan(secrets.key().letters(), credential, Optional.empty())
+                .found();
+        return oldest.isEmpty()
+                ? time
+                : Math.min(
+                        time,
+                        1000
+                                * DropKey.positionOf(oldest.getFirst().entry().id())
+                                        .began());
+    }
+
+    Entry acknowledgement(Position letter) {
+        return secrets.erasure(letter, true);
+    }
+
+    /** As {@link Storage#keep}: a letter may have been read from the only host that has it. */
+    boolean keep(Position letter) throws StorageFailure {
+        RecordId id = secrets.key().letter(letter);
+        if (hosts.check(List.of(id), false)
+                .where(0, it -> !it.isAbsent())
+                .assurance()
+                .isAtLeast(Assurance.CONFIRMED)) return true;
+        List<Entry> found = hosts.get(id).stream().toList();
+        if (!found.isEmpty()) hosts.confirm(hosts.writeBack(found, credential).took(found));
+        return !found.isEmpty();
+    }
+
+    boolean isNew(Position letter, long networkTime) {
+        return 1000 * letter.began() - CLOCK_MILLIS
+                > networkTime - Futures.since(startedAt).toMillis();
+    }
+
+    PassBook passes() {
+        return passes;
+    }
+
+    void setLacksLetter(boolean lacks) {
+        lacksLetter = lacks;
+    }
+
+    /** It outranks the last router's registration, even if that one's clock was ahead. */
+    private void register(boolean isOpen) throws StorageFailure {
+        long now = hosts.networkTime();
+        Receipts receipts = register(isOpen, now);
+        long highest = receipts.holdings().values().stream()
+                .mapToLong(it -> it.getFirst().version())
+                .max()
+                .orElse(now);
+        if (highest > now) {
+            var _ = register(isOpen, Math.min(highest, now + 10 * CLOCK_MILLIS) + 1);
+        }
+    }
+
+    private Receipts register(boolean isOpen, long time) throws StorageFailure {
+        Entry registration = Registration.sign(secrets, token, isOpen, time);
+        List<Entry> records = isOpen ? List.of(registration, secrets.card()) : List.of(registration);
+        Receipts receipts = hosts.write(records);
+        hosts.confirm(receipts.took(records));
+        return receipts;
+    }
+}
