@@ -4,10 +4,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.router.Destination;
@@ -72,6 +75,11 @@ public final class Destinations implements Opener {
     @Override
     public boolean isAtAddressLimit() {
         return maxAddresses != RouterConfig.SHARED_MEMORY && places.size() >= maxAddresses;
+    }
+
+    /** The one that has these keys online. */
+    public Optional<Destination> find(Seed keys) {
+        return Optional.ofNullable(online.get(keys));
     }
 
     /** As in {@link RouterConfig}. */
@@ -153,6 +161,16 @@ public final class Destinations implements Opener {
         @Override
         public void takeSlot(Slot slot) {
             destination.takeSlot(slot);
+        }
+
+        @Override
+        public void admitOnly(Readers readers) {
+            if (published) destination.admitOnly(readers);
+        }
+
+        @Override
+        public void useInvitation(SiteInvitation invitation) {
+            destination.useInvitation(invitation);
         }
 
         @Override

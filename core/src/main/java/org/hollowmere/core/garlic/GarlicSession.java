@@ -39,6 +39,8 @@ public final class GarlicSession {
     /** For the session init while that is unanswered, and afterwards for the latest renewal. */
     private @Nullable Puzzle puzzle;
 
+    Readers.@Nullable Invited reader;
+
     private byte[] sendKey;
     private int sendEpoch;
     private int counter;
@@ -65,6 +67,11 @@ public final class GarlicSession {
         receiveKey = crypto.hmac(secret, forward ? BACKWARD_KEY : FORWARD_KEY);
         epochBegan = timers.now();
         Arrays.fill(secret, (byte) 0);
+    }
+
+    /** Whose invitation opened it, if we are a private site and its responder. */
+    public Readers.@Nullable Invited reader() {
+        return reader;
     }
 
     /** Whether the peer is known to have this session. */

@@ -83,11 +83,16 @@ public final class SessionManager {
         this.powSolver = new PowSolver(workers, env.timers());
     }
 
+    /** Session inits of anyone else are ignored from now on. */
+    public void admitOnly(Readers readers) {
+        responder.admitOnly(readers);
+    }
+
     /** A new session with the incarnation that a lease set names. */
     public GarlicSession open(Address peer, LeaseSet leaseSet, Reader reader) throws Malformed {
         var target = new Party(peer, leaseSet.incarnation());
-        SessionInit.Made made =
-                SessionInit.make(env.crypto(), env.random(), self, agreementSecret, target, leaseSet.preKey());
+        SessionInit.Made made = SessionInit.make(
+                env.crypto(), env.random(), self, agreementSecret, target, leaseSet.preKey(), leaseSet.readerSecret());
         var envelope = new Envelope(env.crypto(), peer, leaseSet.incarnation());
         var session = new GarlicSession(env.crypto(), env.timers(), envelope, made.secret(), made.init());
         if (byTag.putIfAbsent(session.receiveTag(), new Entry(session, reader)) != null) {

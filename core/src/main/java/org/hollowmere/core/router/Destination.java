@@ -1,6 +1,8 @@
 package org.hollowmere.core.router;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.stream.Refused;
@@ -36,6 +38,15 @@ public interface Destination extends Resolver {
 
     /** Makes this one of several routers that serve the address. It must be called in the turn that opened it. */
     void takeSlot(Slot slot);
+
+    /**
+     * Makes a published destination private, or changes its readers. Anyone else's streams end. If this is called in the turn
+     * that opened it, nothing is ever published under the address alone.
+     */
+    void admitOnly(Readers readers);
+
+    /** Later lookups and streams to its site use it. No other destination does. */
+    void useInvitation(SiteInvitation invitation);
 
     Aliases aliases();
 

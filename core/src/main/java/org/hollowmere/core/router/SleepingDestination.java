@@ -11,8 +11,11 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
+import org.hollowmere.core.netdb.client.LookupClient;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -40,6 +43,7 @@ final class SleepingDestination implements Destination {
     private final Listener listener;
     private final Set<SleepingStream> waitingStreams = new LinkedHashSet<>();
     private final Queue<Lookup> waitingLookups = new ArrayDeque<>(0);
+    private final LinkedHashMap<Address, SiteInvitation> invitations = new LinkedHashMap<>(0);
     private @Nullable Call call;
     private boolean closed;
 
@@ -92,6 +96,18 @@ final class SleepingDestination implements Destination {
     @Override
     public void takeSlot(Slot slot) {
         throw new UnsupportedOperationException("a device that sleeps publishes nothing");
+    }
+
+    @Override
+    public void admitOnly(Readers readers) {
+        throw new UnsupportedOperationException("a device that sleeps publishes nothing");
+    }
+
+    @Override
+    public void useInvitation(SiteInvitation invitation) {
+        invitations.putLast(invitation.site(), invitation);
+        if (invitations.size() > LookupClient.MAX_INVITATIONS) invitations.pollFirstEntry();
+        if (call != null) call.hosted.useInvitation(invitation);
     }
 
     @Override
@@ -206,6 +222,7 @@ final class SleepingDestination implements Destination {
         Call(AssembledRouter router) throws Refused {
             hosted = router.open(keys, false, this);
             hosted.relaySample().putOffFor(3 * Calls.STEP_MILLIS);
+            invitations.values().forEach(hosted::useInvitation);
         }
 
         void start(Lookup lookup) {

@@ -2,6 +2,7 @@ package org.hollowmere.core.stream;
 
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.Slot;
+import org.jspecify.annotations.Nullable;
 
 /** A two-way message stream with one incarnation of one destination. Each direction numbers its messages from 0. */
 public interface Stream {
@@ -9,6 +10,11 @@ public interface Stream {
     long OUTCOME_WITHIN_MILLIS = 60_000;
 
     Address peer();
+
+    /** The name of the invited reader who opened it, if we are a private site. */
+    default @Nullable String reader() {
+        return null;
+    }
 
     /** Which of the peer's routers has a stream that we opened. It is known from the first {@link StreamListener#onDelivered}. */
     default Slot slot() {

@@ -40,7 +40,7 @@ class GarlicVectorsTest {
         vectors.willDraw("e secret", Crypto.KEY);
         vectors.willDraw("ML-KEM m", Crypto.KEY);
         SessionInit.Made made = SessionInit.make(
-                crypto, env.random(), sender, crypto.agreementSecretOf(senderSeed.reveal()), target, preKey);
+                crypto, env.random(), sender, crypto.agreementSecretOf(senderSeed.reveal()), target, preKey, null);
         SessionInit init = made.init();
         vectors.hex("final c", made.secret());
         var initiator = new GarlicSession(crypto, env.timers(), toTarget, made.secret(), init);
@@ -58,7 +58,7 @@ class GarlicVectorsTest {
         assertSameFields(received, init);
         PreKeys.Secret secret = Objects.requireNonNull(preKeys.forNewInit(received.keyId(), initiator.sendTag()));
         SessionInit.Accepted accepted =
-                received.tryAccept(crypto, target, secret).orElseThrow();
+                received.tryAccept(crypto, target, secret, null).orElseThrow();
         assertThat(accepted.sender()).isEqualTo(sender);
         var responder = new GarlicSession(crypto, env.timers(), toSender, accepted.secret(), null);
 
@@ -69,6 +69,26 @@ class GarlicVectorsTest {
         initiator.onAcknowledged(0);
         env.timers().advance(60_000);
         garlic("forward, epoch 1, counter 1", initiator.seal(cloves), toTarget, responder, cloves);
+        vectors.section("Another session init, from a reader of a private site.");
+        var reader = new Readers.Invited("ada", new Seed(vectors.input("reader secret", Crypto.KEY)));
+        vectors.willDraw("reader's e secret", Crypto.KEY);
+        vectors.willDraw("reader's ML-KEM m", Crypto.KEY);
+        SessionInit invited = SessionInit.make(
+                        crypto,
+                        env.random(),
+                        sender,
+                        crypto.agreementSecretOf(senderSeed.reveal()),
+                        target,
+                        preKey,
+                        reader.secret())
+                .init();
+        vectors.hex("reader's body", invited.body());
+        var readers = new Readers(senderSeed, List.of(reader));
+        assertThat(invited.tryAccept(crypto, target, secret, readers)
+                        .orElseThrow()
+                        .reader())
+                .isEqualTo(reader);
+        assertThat(init.tryAccept(crypto, target, secret, readers)).isEmpty();
         vectors.assertPublished();
     }
 

@@ -252,7 +252,8 @@ class SessionManagerTest {
 
     private SessionInit.Made make(Address claimed, Seed holder, SessionInit.Party target) throws Malformed {
         byte[] secret = crypto.agreementSecretOf(holder.reveal());
-        return SessionInit.make(crypto, random, new SessionInit.Party(claimed, 1), secret, target, bob.keys.current());
+        return SessionInit.make(
+                crypto, random, new SessionInit.Party(claimed, 1), secret, target, bob.keys.current(), null);
     }
 
     private static byte[] spoilt(byte[] datagram, int at) {

@@ -46,6 +46,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final Set<Stream> heardOn = new LinkedHashSet<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
     final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
+    final List<String> readers = new ArrayList<>();
     int answersFromCache;
     long lastSentAt;
 
@@ -120,6 +121,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     public void onMessage(Stream stream, long seq, Message message, long deadline) {
         received.add(message.data());
         heardOn.add(stream);
+        if (stream.reader() != null) readers.add(stream.reader());
         stream.ack(seq);
     }
 

@@ -15,6 +15,8 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.LookupClient;
@@ -136,6 +138,12 @@ public final class FakeRouter implements Opener {
 
         @Override
         public void takeSlot(Slot slot) {}
+
+        @Override
+        public void admitOnly(Readers readers) {}
+
+        @Override
+        public void useInvitation(SiteInvitation invitation) {}
 
         @Override
         public Aliases aliases() {

@@ -60,6 +60,10 @@ final class LeaseSetCache {
         return newest.leaseSet;
     }
 
+    void forget(Address address) {
+        byAddress.remove(address);
+    }
+
     /** A lease set of one of those slots. */
     @Nullable
     LeaseSet get(Address address, SlotSet wanted) {
@@ -86,8 +90,7 @@ final class LeaseSetCache {
         if (first == null) return null;
         List<Lease> live = first.leases().stream().filter(this::isLive).toList();
         SlotSet others = slots.without(SlotSet.of(first.slot().number()));
-        return new LeaseSet(
-                first.version(), first.incarnation(), first.startedBy(), first.preKey(), live, first.slot(), others);
+        return first.with(live, others);
     }
 
     private List<Known> usable(Address address) {

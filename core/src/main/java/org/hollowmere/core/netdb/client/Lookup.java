@@ -53,7 +53,9 @@ final class Lookup {
     enum Use {
         ENOUGH,
         WAIT_FOR_NEWER,
-        USELESS
+        USELESS,
+        /** The site no longer admits us, so its record counts as none. */
+        ABSENT
     }
 
     interface Listener {
@@ -227,11 +229,14 @@ final class Lookup {
         }
         unanswered.remove(ask);
         if (replica != null) candidates.onAnswered(replica);
+        boolean absent = reply == NetDbReply.Status.NOT_FOUND || reply == NetDbReply.Status.LAPSED;
         if (record != null) {
             Use use = listener.onRecord(record, !unanswered.isEmpty());
             if (use == Use.ENOUGH) stop();
-            if (use != Use.USELESS) return;
-        } else if (reply == NetDbReply.Status.NOT_FOUND || reply == NetDbReply.Status.LAPSED) {
+            absent = use == Use.ABSENT;
+            if (use != Use.USELESS && !absent) return;
+        }
+        if (absent) {
             if (replica != null) candidates.onDenied(replica, reply == NetDbReply.Status.LAPSED);
             if (hasCacheNodes()) candidates.onCacheMiss(table.subnet(ask.floodfill));
         } else if (reply instanceof NetDbReply.Denied(List<Denial> denials)) {

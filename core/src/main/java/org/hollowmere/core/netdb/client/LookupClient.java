@@ -5,8 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.BlindedKey;
@@ -49,13 +51,17 @@ public final class LookupClient {
 
     private static final int MAX_AT_ONCE = 512;
 
+    /** The one that was given longest ago is forgotten for another. */
+    public static final int MAX_INVITATIONS = 256;
+
     /**
      * How long a negative result is cached. Two lying cache nodes can hide a restart for this long, so it is well under
      * the 45 s of promise 4.
      */
     private static final long NEGATIVE_CACHE_MILLIS = 30_000;
 
-    private record Query(Address address, SlotSet wanted) {}
+    private record Query(
+            Address address, SlotSet wanted, @Nullable SiteInvitation invitation) {}
 
     private record Waiter(long newerThan, boolean mayUseCache, long requestedAt, Listener listener) {}
 
@@ -68,6 +74,7 @@ public final class LookupClient {
     private final ExpiringMap<Address, Failure> negativeCache;
 
     private final Map<Query, Pending> pending = new LinkedHashMap<>();
+    private final LinkedHashMap<Address, SiteInvitation> invitations = new LinkedHashMap<>(0);
 
     public LookupClient(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, LookupObserver observer) {
         this.env = env;
@@ -88,6 +95,15 @@ public final class LookupClient {
         env.timers().defer(() -> begin(address, waiter));
     }
 
+    /** Later lookups of its site use it, in place of any other. */
+    public void useInvitation(SiteInvitation invitation) {
+        if (invitation.equals(invitations.putLast(invitation.site(), invitation))) return;
+        cache.forget(invitation.site());
+        negativeCache.remove(invitation.site());
+        if (invitations.size() > MAX_INVITATIONS)
+            cache.forget(invitations.pollFirstEntry().getKey());
+    }
+
     public void onNack(long target, Nack nack) {
         if (nack != Nack.UNREACHABLE && nack != Nack.STALLED) return;
         tunnelRpc.onSilent(target);
@@ -99,7 +115,7 @@ public final class LookupClient {
     }
 
     private void begin(Address address, Waiter waiter) {
-        var query = new Query(address, waiter.listener.wanted());
+        var query = new Query(address, waiter.listener.wanted(), invitations.get(address));
         LeaseSet cached = cache.reusable(address, query.wanted);
         Pending lookup = pending.get(query);
         if (cached != null && waiter.mayUseCache && cached.version() > waiter.newerThan) {
@@ -128,24 +144,34 @@ public final class LookupClient {
         private final DailyKeys keys;
         private boolean heard;
 
+        /** The slots whose authentic records our invitation does not decrypt. */
+        private SlotSet closedToUs = SlotSet.NONE;
+
         Pending(Query query, Waiter first) throws Malformed {
             this.query = query;
             this.address = query.address;
             waiters.add(first);
-            keys = DailyKeys.of(env.crypto(), address, DailyKeys.day(env.time().now()));
+            long day = DailyKeys.day(env.time().now());
+            keys = query.invitation == null
+                    ? DailyKeys.of(env.crypto(), address, day)
+                    : DailyKeys.ofPrivateSite(env.crypto(), query.invitation.siteSecret(), day);
             var key = new BlindedKey(env.crypto().blind(address.reveal(), keys.blindingFactor()));
             search = new Lookup(env, table, tunnelRpc, key, this);
         }
 
         @Override
         public SlotSet wanted() {
-            return query.wanted;
+            return query.wanted.without(closedToUs);
         }
 
         @Override
         public Lookup.Use onRecord(NetDbReply.Found found, boolean othersAwaited) {
             LeaseSet newest = keep(found);
-            if (newest == null) return Lookup.Use.USELESS;
+            if (newest == null) {
+                SlotSet held =
+                        SlotSet.of(found.record().freshness().slot().number()).with(found.others());
+                return held.without(closedToUs).isEmpty() ? Lookup.Use.ABSENT : Lookup.Use.USELESS;
+            }
             heard = true;
             boolean isNews = query.wanted.has(newest.slot().number())
                     && waiters.stream().anyMatch(waiter -> newest.version() > waiter.newerThan);
@@ -220,13 +246,19 @@ public final class LookupClient {
         /** Verifies and caches a record. Returns the newest now known of its slot, or null if this one is unusable. */
         private @Nullable LeaseSet keep(NetDbReply.Found found) {
             LeaseRecord record = found.record();
+            Seed readerSecret = query.invitation == null ? null : query.invitation.readerSecret();
             try {
                 if (!record.isAuthentic(env.crypto())) return null;
-                LeaseSet newest =
-                        cache.put(address, record.freshness(), keys.decrypt(env.crypto(), record), found.others());
+                LeaseSet newest = cache.put(
+                        address, record.freshness(), keys.decrypt(env.crypto(), record, readerSecret), found.others());
                 if (newest != null) negativeCache.remove(address);
                 return newest;
             } catch (Malformed _) {
+                if (readerSecret != null
+                        && record.freshness().isFresh(env.time().latest())) {
+                    closedToUs =
+                            closedToUs.with(SlotSet.of(record.freshness().slot().number()));
+                }
                 return null;
             }
         }

@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.DailyKeys;
@@ -109,14 +109,13 @@ public final class Publication {
             LookupObserver observer,
             Listener listener,
             Seed seed,
-            Address address,
-            long day) {
+            DailyKeys keys) {
         this.env = env;
         this.table = table;
         this.tunnelRpc = tunnelRpc;
         this.observer = observer;
         this.listener = listener;
-        keys = DailyKeys.of(env.crypto(), address, day);
+        this.keys = keys;
         signer = env.crypto().blindedSigner(seed.reveal(), keys.blindingFactor());
     }
 
@@ -124,12 +123,12 @@ public final class Publication {
      * Signs that {@code newest} is current, and sends one round. Only this method signs, so an old version is never
      * renewed.
      */
-    void renew(LeaseSet newest) {
+    void renew(LeaseSet newest, @Nullable Readers readers) {
         LeaseRecord same = record != null && record.freshness().version() == newest.version() ? record : null;
         if (same == null) conflicts = new PathConflicts();
         hasNewTerms = lastKey != null && !lastKey.hasTermsOf(newest.preKey());
         lastKey = newest.preKey();
-        byte[] ciphertext = same != null ? same.ciphertext() : encrypt(newest);
+        byte[] ciphertext = same != null ? same.ciphertext() : encrypt(newest, readers);
         // Rounded down to a second, to hide this router's clock offset. Rounding down only shortens the validity.
         long now = env.time().earliest() / 1000 * 1000;
         record = new LeaseRecord(
@@ -173,14 +172,14 @@ public final class Publication {
         }
     }
 
-    private byte[] encrypt(LeaseSet leaseSet) {
+    private byte[] encrypt(LeaseSet leaseSet, @Nullable Readers readers) {
         PreKey key = leaseSet.preKey();
         if (keyInKeyPart == null || !Arrays.equals(keyInKeyPart.agreementPublic(), key.agreementPublic())) {
             keyPart = keys.encryptKeyPart(env, key);
             keyInKeyPart = key;
             keyPartSince = leaseSet.version();
         }
-        return keys.encrypt(env, keyPart, leaseSet);
+        return readers == null ? keys.encrypt(env, keyPart, leaseSet) : keys.encrypt(env, keyPart, leaseSet, readers);
     }
 
     /**

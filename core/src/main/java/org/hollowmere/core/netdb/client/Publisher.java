@@ -9,8 +9,8 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.Slot;
-import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.DailyKeys;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
@@ -96,6 +96,11 @@ public final class Publisher implements Publication.Listener {
     private final Timer announcement;
     private final TreeMap<Long, Publication> byDay = new TreeMap<>();
     private Slot slot = Slot.SOLE;
+    private @Nullable Readers readers;
+
+    /** No version up to this one is for the present readers. */
+    private long lastForOtherReaders;
+
     private @Nullable LeaseSet current;
     private List<Tunnel.Inbound> publishedTunnels = List.of();
     private long renewedAt = Long.MIN_VALUE;
@@ -169,6 +174,17 @@ public final class Publisher implements Publication.Listener {
         slot = taken;
     }
 
+    /** From now on only they can find it. It does not count as findable until floodfills have a record for them. */
+    public void admitOnly(Readers invited) {
+        if (invited.equals(readers)) return;
+        if (readers == null) byDay.clear();
+        readers = invited;
+        if (current == null) return;
+        lastForOtherReaders = current.version();
+        acknowledgedAt = Long.MIN_VALUE;
+        renewWithin(RestartTimers.MAX_PUBLICATION_DELAY);
+    }
+
     /** The address was open on this router a moment ago, and had reached this version. */
     public void startAbove(long version) {
         outrankedVersion = version;
@@ -187,7 +203,7 @@ public final class Publisher implements Publication.Listener {
 
     @Override
     public void onAcknowledged(long version) {
-        if (closed) return;
+        if (closed || version <= lastForOtherReaders) return;
         acknowledgedAt = env.now();
         listener.onFindable();
         if (version <= acknowledged) return;
@@ -266,9 +282,8 @@ public final class Publisher implements Publication.Listener {
         for (long day = firstDay; day <= DailyKeys.day(now + DAY_OVERLAP_MILLIS); day++) {
             byDay.computeIfAbsent(
                             day,
-                            each -> new Publication(
-                                    env, table, tunnelRpc, observer, this, subject.seed, subject.address, each))
-                    .renew(newest);
+                            each -> new Publication(env, table, tunnelRpc, observer, this, subject.seed, keysOf(each)))
+                    .renew(newest, readers);
         }
         renewedAt = env.now();
         publishedTunnels = subject.tunnels.inbound();
@@ -285,6 +300,7 @@ public final class Publisher implements Publication.Listener {
         superseded = false;
         if (old != null
                 && !outranked
+                && old.version() > lastForOtherReaders
                 && byDay.values().stream().noneMatch(Publication::needsNewVersion)
                 && old.preKey().equals(preKey)
                 && Set.copyOf(old.leases()).equals(Set.copyOf(leases))) {
@@ -294,16 +310,22 @@ public final class Publisher implements Publication.Listener {
         version = Math.max(version, Math.max(outrankedVersion, old == null ? 0 : old.version()) + 1);
         long startedAt = startedAt();
         long startedBy = version - startedAt <= MAX_STATED_AGE_MILLIS ? Math.min(startedAt, version) : version;
-        current = new LeaseSet(version, subject.incarnation, startedBy, preKey, leases, slot, SlotSet.NONE);
+        current = new LeaseSet(version, subject.incarnation, startedBy, preKey, leases, slot);
         assert version > acknowledged : "versions only rise";
         observer.onPublishing(current);
         return current;
     }
 
+    private DailyKeys keysOf(long day) {
+        return readers == null
+                ? DailyKeys.of(env.crypto(), subject.address, day)
+                : DailyKeys.ofPrivateSite(env.crypto(), readers.siteSecret(), day);
+    }
+
     private List<Lease> leases() {
         return subject.tunnels.inbound().stream()
                 .map(Tunnel.Inbound::lease)
-                .limit(LeaseSet.MAX_LEASES)
+                .limit(DailyKeys.maxLeases(readers))
                 .toList();
     }
 }

@@ -6,6 +6,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SessionManager;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.garlic.SlotSet;
@@ -139,6 +140,21 @@ final class StreamConnection
     @Override
     public Slot slot() {
         return slot;
+    }
+
+    @Override
+    public @Nullable String reader() {
+        Readers.Invited reader =
+                streamSender == null ? null : streamSender.session().reader();
+        return reader == null ? null : reader.name();
+    }
+
+    void endUnlessAmong(Readers readers) {
+        if (streamSender != null
+                && streamSender.isResponder()
+                && !readers.admit(streamSender.session().reader())) {
+            abort(Reason.STREAM_CLOSED);
+        }
     }
 
     @Override

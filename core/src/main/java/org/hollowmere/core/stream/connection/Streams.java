@@ -7,6 +7,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.PreKeys;
+import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SessionManager;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.Reason;
@@ -66,6 +67,12 @@ public final class Streams implements Tunnels.Listener {
         if (closed) throw new Refused(Reason.STREAM_CLOSED);
         if (!context.streamTable().connectedPlaces.requestRoom()) throw new Refused(Reason.NO_CAPACITY);
         return new StreamConnection(context, peer, false);
+    }
+
+    /** Ends the streams that anyone else has opened, and accepts no more. */
+    public void admitOnly(Readers readers) {
+        context.sessions().admitOnly(readers);
+        for (StreamConnection stream : context.streamTable().open()) stream.endUnlessAmong(readers);
     }
 
     /** What has kept messages waiting in the last few seconds, if anything has. */

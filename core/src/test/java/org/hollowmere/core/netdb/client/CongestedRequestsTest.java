@@ -75,16 +75,15 @@ class CongestedRequestsTest {
                 new LookupObserver() {},
                 proxy(Publication.Listener.class, (_, _, _) -> null),
                 app.keys,
-                app.destination().address(),
-                DailyKeys.day(owner.now()));
+                DailyKeys.of(network.crypto, app.destination().address(), DailyKeys.day(owner.now())));
         LeaseSet old = app.leaseSet();
-        publication.renew(old);
+        publication.renew(old, null);
         for (Machine replica : network.floodfills)
             publication.onNack(replica.contact().id().revealPrefix(), Nack.UNREACHABLE);
         bytesPosted.clear();
 
         publication.renew(
-                new LeaseSet(old.version() + 1, old.incarnation(), old.startedBy(), old.preKey(), old.leases()));
+                new LeaseSet(old.version() + 1, old.incarnation(), old.startedBy(), old.preKey(), old.leases()), null);
         assertThat(bytesPosted.values())
                 .filteredOn(bytes -> bytes > old.preKey().kemPublic().length)
                 .hasSize(3);

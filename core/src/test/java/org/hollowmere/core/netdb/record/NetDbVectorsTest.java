@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hollowmere.core.Vectors.assertSameFields;
 
 import java.util.List;
@@ -13,6 +14,8 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.link.Contact;
@@ -51,6 +54,7 @@ class NetDbVectorsTest {
         shortRenewals(record.freshness());
         replicaFrames(record.freshness());
         slots(record);
+        privateSite(record);
         vectors.assertPublished();
     }
 
@@ -134,6 +138,28 @@ class NetDbVectorsTest {
         vectors.hex("freshness signature of slot", freshness::write);
         request("lookup of slot", new NetDbRequest.Lookup(freshness.key(), position, replyTo, SlotSet.of(2)));
         reply("reply with slots", new NetDbReply.Found(new LeaseRecord(freshness, sole.ciphertext()), SlotSet.of(5)));
+    }
+
+    private void privateSite(LeaseRecord open) throws Malformed {
+        vectors.section("The same lease set, of a private site with one reader.");
+        Address address = destination.address(crypto);
+        LeaseSet leaseSet = DailyKeys.of(crypto, address, day).decrypt(crypto, open);
+        var secret = new Seed(vectors.input("reader secret", Crypto.KEY));
+        Readers readers = Readers.of(crypto, destination, List.of(new Readers.Invited("ada", secret)));
+        vectors.hex("site secret", readers.siteSecret().reveal());
+        vectors.text("invitation", new SiteInvitation(address, readers.siteSecret(), secret).revealText());
+        DailyKeys keys = DailyKeys.ofPrivateSite(crypto, readers.siteSecret(), day);
+        vectors.hex("private blinded key", crypto.blind(address.reveal(), keys.blindingFactor()));
+        vectors.willDraw("private key part salt", DailyKeys.SALT);
+        vectors.willDraw("cookie", ReaderTable.COOKIE);
+        vectors.willDraw("table salt", DailyKeys.SALT);
+        for (int entry = 1; entry < 16; entry++) vectors.willDraw("padding entry " + entry, ReaderTable.COOKIE);
+        vectors.willDraw("private lease part salt", DailyKeys.SALT);
+        byte[] ciphertext = keys.encrypt(env, keys.encryptKeyPart(env, leaseSet.preKey()), leaseSet, readers);
+        var record = new LeaseRecord(open.freshness(), vectors.hex("private ciphertext", ciphertext));
+        assertThat(keys.decrypt(crypto, record, secret).leases()).containsExactly(lease);
+        assertThatThrownBy(() -> keys.decrypt(crypto, record, readers.siteSecret()))
+                .isInstanceOf(Malformed.class);
     }
 
     private void aliases() throws Malformed {

@@ -2,6 +2,8 @@ package org.hollowmere.daemon.bytes;
 
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.LookupClient;
@@ -54,6 +56,12 @@ final class FailingDestination implements Destination, Aliases {
 
     @Override
     public void takeSlot(Slot slot) {}
+
+    @Override
+    public void admitOnly(Readers readers) {}
+
+    @Override
+    public void useInvitation(SiteInvitation invitation) {}
 
     @Override
     public Aliases aliases() {
