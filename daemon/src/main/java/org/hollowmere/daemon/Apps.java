@@ -3,7 +3,6 @@ package org.hollowmere.daemon;
 import java.io.IOException;
 import java.security.SecureRandom;
 import org.hollowmere.core.crypto.Crypto;
-import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.bytes.ByteDestinations;
@@ -17,6 +16,7 @@ import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.node.store.SiteKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,14 +55,15 @@ final class Apps {
     }
 
     private static void offer(Service service, DataDirectory directory, Sites sites) throws Problem {
-        Seed keys = directory.destinationKeys(service.name());
+        SiteKeys keys = SiteKeys.load(directory, service.name());
         String what = "Cannot serve '" + service.name() + "': ";
         // A mailbox that is offline has not taken its keys.
-        if (directory.isMailbox(service.name()) || sites.isTaken(keys, service)) {
+        if (directory.isMailbox(service.name()) || sites.isTaken(keys.seed(), service)) {
             throw new Problem(what + "a mailbox or another service has that name.", "Choose another name.");
         }
         try {
-            sites.offer(keys, service, _ -> LOG.info("A service is online"));
+            keys.restrict(sites.offer(keys.seed(), service, _ -> LOG.info("A service is online"))
+                    .destination());
         } catch (Refused _) {
             throw new Problem(
                     what + "the router has reached its limit on addresses or tunnels.",

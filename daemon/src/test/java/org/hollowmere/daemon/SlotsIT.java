@@ -1,14 +1,27 @@
 package org.hollowmere.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
+import org.hollowmere.client.Fields;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.daemon.browse.LoginProxy;
 import org.hollowmere.daemon.fixture.Events;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.fixture.Wire;
@@ -19,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two real routers serve one address, and one of them stops. */
+/** Two real routers serve one address, to everyone or to invited readers. */
 @Timeout(400)
 class SlotsIT {
     private static final int VISITOR = 9;
@@ -62,6 +75,42 @@ class SlotsIT {
                 NETWORK.signal(10, "CONT");
             }
         }
+    }
+
+    @Test
+    void aBrowsersReaderIsNamedToTheServerUntilTheInvitationIsRevoked() throws Exception {
+        int socks = FreePorts.next();
+        NETWORK.restart(VISITOR, "--socks", Integer.toString(socks));
+        try (Client site = NETWORK.connect(8);
+                var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String target = "proxy:localhost:" + server.getLocalPort();
+            Client.await(site.request("serve", "name", "wiki", "target", target, "slot", 3));
+            Fields invited = Client.await(site.request("invite", "name", "wiki", "reader", "ada"));
+            try (LoginProxy proxy = LoginProxy.start(socks, invited.text("invitation"));
+                    Socket elsewhere = through(proxy);
+                    Socket browser = through(proxy)) {
+                String other = Seed.generate(new SecureRandom())
+                        .address(new SodiumCrypto())
+                        .revealText();
+                assertThatThrownBy(() -> elsewhere.connect(InetSocketAddress.createUnresolved(other, 70)))
+                        .hasMessageContaining("not allowed");
+
+                browser.connect(InetSocketAddress.createUnresolved(invited.text("address"), 70));
+                try (Socket accepted = server.accept()) {
+                    assertThat(new String(accepted.getInputStream().readNBytes(58), StandardCharsets.ISO_8859_1))
+                            .startsWith("\r\n\r\n\0\r\nQUIT\n!!\0*")
+                            .endsWith("\340\0\3ada");
+                    Run.hollowmere("keys", "revoke", "wiki", "ada", "--data", NETWORK.data(8))
+                            .succeeded();
+                    assertThatThrownBy(() -> accepted.getInputStream().read()).isInstanceOf(IOException.class);
+                }
+            }
+        }
+    }
+
+    private static Socket through(LoginProxy proxy) {
+        return new Socket(
+                new Proxy(Proxy.Type.SOCKS, new InetSocketAddress(InetAddress.getLoopbackAddress(), proxy.port())));
     }
 
     @ParameterizedTest

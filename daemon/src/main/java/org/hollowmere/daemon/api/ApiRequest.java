@@ -6,7 +6,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
@@ -60,7 +62,23 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
         throw Rejection.of(Reason.BAD_ADDRESS, DropAddress.ONLY_FOR_MAIL);
     }
 
+    /** The invitation that stands in that field in place of an address, if one does. */
+    Optional<SiteInvitation> invitation(String name) throws Rejection {
+        return fields.get(name) instanceof String text && SiteInvitation.isMeant(text)
+                ? Optional.of(parseInvitation(text))
+                : Optional.empty();
+    }
+
+    private static SiteInvitation parseInvitation(String text) throws Rejection {
+        try {
+            return SiteInvitation.parse(text);
+        } catch (Malformed e) {
+            throw Rejection.of(Reason.BAD_ADDRESS, "That is not an invitation: " + e.getMessage() + ". Copy it again.");
+        }
+    }
+
     static Address parseAddress(String text) throws Rejection {
+        if (SiteInvitation.isMeant(text)) return parseInvitation(text).site();
         try {
             return Address.parse(text);
         } catch (Malformed e) {

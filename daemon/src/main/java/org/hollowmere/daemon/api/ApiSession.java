@@ -1,10 +1,12 @@
 package org.hollowmere.daemon.api;
 
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Sleep;
@@ -19,6 +21,8 @@ import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.node.store.ReaderFile;
+import org.hollowmere.node.store.SiteKeys;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets and dispatches the requests of one connection. */
@@ -32,6 +36,7 @@ final class ApiSession {
     private final BooleanSupplier hasInputEnded;
     private final LabelledStreams labelledStreams;
     private final LookupAndPing lookupAndPing;
+    private final ReaderRequests readers;
     private @Nullable PendingOpen pendingOpen;
     private @Nullable DestinationBinding binding;
     private Sites.@Nullable Offer offer;
@@ -50,6 +55,7 @@ final class ApiSession {
         this.hangUp = hangUp;
         this.hasInputEnded = hasInputEnded;
         labelledStreams = new LabelledStreams(services.loop().whileOnline(), outputQueue, waitingSends);
+        readers = new ReaderRequests(services);
         lookupAndPing = new LookupAndPing(services.loop());
     }
 
@@ -77,10 +83,11 @@ final class ApiSession {
                 case "serve" -> serve(request);
                 case "delete_mailbox" ->
                     services.mailboxes().delete(name(request), reply::ok, e -> reply.reject(Rejection.of(e)));
-                case "lookup" ->
-                    lookupAndPing.lookup(
-                            request.address("address"), binding == null ? null : binding.destination(), reply);
-                case "ping" -> lookupAndPing.ping(request.address("address"), reply);
+                case "lookup" -> lookupAndPing.lookup(request, binding == null ? null : binding.destination());
+                case "ping" -> lookupAndPing.ping(request);
+                case "invite" -> readers.invite(name(request), reader(request), reply);
+                case "revoke" -> readers.revoke(name(request), reader(request), reply);
+                case "readers" -> readers.list(name(request), reply);
                 case "wake" -> {
                     sleep().wake();
                     reply.ok();
@@ -89,7 +96,7 @@ final class ApiSession {
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, credit, close, serve, delete_mailbox, lookup, ping, wake, status or relay_records.");
+                            "\"op\" must be open, send, ack, credit, close, serve, invite, revoke, readers, delete_mailbox, lookup, ping, wake, status or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -110,6 +117,8 @@ final class ApiSession {
     }
 
     private void send(ApiRequest request) throws Rejection {
+        Optional<SiteInvitation> invitation = request.invitation("to");
+        if (invitation.isPresent()) binding().destination().useInvitation(invitation.get());
         Recipient to = request.has("to") ? Recipient.parse(request.text("to")) : null;
         labelledStreams.send(request.label(), to, request.message(), binding(), request.reply());
     }
@@ -154,7 +163,7 @@ final class ApiSession {
                 request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
-            bindDirect(attempt, Seed.generate(new SecureRandom()), publish, slot);
+            bindDirect(attempt, new SiteKeys(Seed.generate(new SecureRandom()), null), publish, slot);
         } else if (mailbox) {
             openMailbox(
                     name,
@@ -191,6 +200,14 @@ final class ApiSession {
         }
     }
 
+    private static String reader(ApiRequest request) throws Rejection {
+        try {
+            return ReaderFile.checkReader(request.text("reader"));
+        } catch (Problem e) {
+            throw Rejection.of(e);
+        }
+    }
+
     private static Placement placement(ApiRequest request, boolean mailbox) throws Rejection {
         boolean oneCopy = request.flag("one_copy", false);
         boolean hosts = request.has("hosts");
@@ -207,8 +224,8 @@ final class ApiSession {
         }
     }
 
-    private void withKeysOf(String name, PendingOpen attempt, Consumer<Seed> use) {
-        Consumer<Seed> onRead = keys -> {
+    private void withKeysOf(String name, PendingOpen attempt, Consumer<SiteKeys> use) {
+        Consumer<SiteKeys> onRead = keys -> {
             if (services.mailboxes().isLoading(name)) attempt.fail(nameOfAMailbox());
             else use.accept(keys);
         };
@@ -219,30 +236,38 @@ final class ApiSession {
         return Rejection.inUse("That name is a mailbox. Open it as one, or choose another name.");
     }
 
-    private Seed keysOf(String name) throws Problem, Rejection {
+    private SiteKeys keysOf(String name) throws Problem, Rejection {
         if (services.directory().isMailbox(name)) throw nameOfAMailbox();
-        return services.directory().destinationKeys(name);
+        return SiteKeys.load(services.directory(), name);
     }
 
-    private void bindDirect(PendingOpen attempt, Seed keys, boolean publish, Slot slot) {
+    private void bindDirect(PendingOpen attempt, SiteKeys keys, boolean publish, Slot slot) {
         if (attempt.isAnswered()) return;
         try {
-            if (services.loop().destinations().isOpen(keys)) attempt.fail(Rejection.taken());
+            if (services.loop().destinations().isOpen(keys.seed())) attempt.fail(Rejection.taken());
             else
                 binding = new DirectBinding(
-                        services.loop(), keys, publish, attempt, labelledStreams, outputQueue, services.arrivals());
+                        services.loop(),
+                        keys.seed(),
+                        publish,
+                        attempt,
+                        labelledStreams,
+                        outputQueue,
+                        services.arrivals());
             if (binding != null && slot.shared()) binding.destination().takeSlot(slot);
+            if (binding != null) keys.restrict(binding.destination());
         } catch (Refused e) {
             attempt.fail(Rejection.of(e.reason()));
         }
         onUnblocked.run();
     }
 
-    private void offerSite(PendingOpen attempt, Seed keys, Service service) {
+    private void offerSite(PendingOpen attempt, SiteKeys keys, Service service) {
         if (attempt.isAnswered()) return;
         try {
-            if (services.sites().isTaken(keys, service)) attempt.fail(Rejection.taken());
-            else offer = services.sites().offer(keys, service, attempt::succeed);
+            if (services.sites().isTaken(keys.seed(), service)) attempt.fail(Rejection.taken());
+            else offer = services.sites().offer(keys.seed(), service, attempt::succeed);
+            if (offer != null) keys.restrict(offer.destination());
         } catch (Refused e) {
             attempt.fail(Rejection.of(e.reason()));
         }

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
@@ -44,19 +46,31 @@ final class LookupAndPing implements Destination.Listener {
         timeout = loop.timer(this::giveUp);
     }
 
-    void lookup(Address address, @Nullable Destination own, ApiReply reply) throws Rejection {
+    void lookup(ApiRequest request, @Nullable Destination own) throws Rejection {
+        Address address = request.address("address");
+        Optional<SiteInvitation> invitation = request.invitation("address");
+        ApiReply reply = request.reply();
         if (lookups >= MAX_WAITING) throw Rejection.of(Reason.NO_CAPACITY);
         Consumer<Destination> action = from -> {
             lookups++;
+            invitation.ifPresent(from::useInvitation);
             from.resolve(address, Resolver.UNCACHED, new LookupAnswer(reply));
         };
         if (own != null) action.accept(own);
         else whenReady(new PendingRequest(action, reply));
     }
 
-    void ping(Address address, ApiReply reply) throws Rejection {
+    void ping(ApiRequest request) throws Rejection {
+        Address address = request.address("address");
+        Optional<SiteInvitation> invitation = request.invitation("address");
+        ApiReply reply = request.reply();
         long askedAt = loop.whileOnline().now();
-        whenReady(new PendingRequest(from -> ping(from, address, reply, askedAt), reply));
+        whenReady(new PendingRequest(
+                from -> {
+                    invitation.ifPresent(from::useInvitation);
+                    ping(from, address, reply, askedAt);
+                },
+                reply));
     }
 
     void close() {

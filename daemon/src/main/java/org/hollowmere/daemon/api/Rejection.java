@@ -12,6 +12,7 @@ import org.hollowmere.daemon.mail.Placement;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.ReaderFile;
 import org.jspecify.annotations.Nullable;
 
 /** Why a request gets {@code "ok": false}: a stable code, and a hint as the message. */
@@ -72,6 +73,7 @@ final class Rejection extends Exception {
             when it.kind() == Kind.LATE || it.kind() == Kind.CONGESTED ->
                 of(Reason.NO_CAPACITY, it.problem().what() + " " + it.problem().hint());
             case StorageFailure it -> of(it.problem());
+            case ReaderFile.Unsuitable it -> badRequest(it.what() + " " + it.hint());
             case Problem problem -> new Rejection("storage", problem.what() + " " + problem.hint());
             default -> new Rejection("storage", "The router's disk failed (" + failure.getMessage() + "). Is it full?");
         };

@@ -1,10 +1,14 @@
 package org.hollowmere.daemon.cli;
 
+import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.daemon.browse.Chromium;
+import org.hollowmere.daemon.browse.LoginProxy;
 import org.hollowmere.daemon.browse.ProxyCheck;
 import org.hollowmere.daemon.bytes.HostName;
 import org.hollowmere.node.problem.Problem;
@@ -36,11 +40,28 @@ final class BrowseCommand implements Callable<Integer> {
     @Mixin
     DataOption data = new DataOption();
 
+    @Mixin
+    private InvitationOption invitation = new InvitationOption();
+
     @Override
     public Integer call() throws Problem, InterruptedException {
-        String url = address.isEmpty() ? "about:blank" : urlOf(address);
+        Optional<SiteInvitation> invited = invitation.read();
+        String start =
+                address.isEmpty() && invited.isPresent() ? invited.get().site().revealText() : address;
+        String url = start.isEmpty() ? "about:blank" : urlOf(start);
+        if (invited.isPresent()) InvitationOption.requireFor(invited.get(), url);
         ProxyCheck.require(socks);
-        try (Chromium browser = Chromium.start(socks, url)) {
+        if (invited.isEmpty()) return browse(socks, url);
+        try (LoginProxy proxy = LoginProxy.start(socks, invited.get().revealText())) {
+            return browse(proxy.port(), url);
+        } catch (IOException e) {
+            throw Problem.cannot(
+                    "open a port for the browser", e, "Other programs take the invitation as the SOCKS password.");
+        }
+    }
+
+    private static int browse(int proxyPort, String url) throws Problem, InterruptedException {
+        try (Chromium browser = Chromium.start(proxyPort, url)) {
             Runtime.getRuntime().addShutdownHook(new Thread(browser::close));
             browser.await();
         }

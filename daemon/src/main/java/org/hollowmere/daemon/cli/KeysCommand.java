@@ -4,11 +4,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
+import org.hollowmere.client.Refusal;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.garlic.SiteInvitation;
+import org.hollowmere.daemon.serve.ProxyHeader;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.node.store.ReaderList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,19 +24,21 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "keys",
         description = {
-            "Back up a destination's keys, move them to another router, or delete them.",
+            "Back up a destination's keys, move them to another router, delete them, or invite readers.",
             "Whoever has them can impersonate that destination. Routers that have them online at once each need their own --slot."
         })
 final class KeysCommand {
     private static final Path PIPE = Path.of("-");
-    private static final int LONGEST_KEY_FILE = 1024;
+    private static final int LONGEST_KEY_FILE = 64 << 10;
 
     @Command(name = "list", description = "Show this router's named destinations and their addresses.")
     void list(@Mixin DataOption data, @Mixin Output output) throws Problem {
         for (String name : data.directory().destinationNames()) show(name, data.directory(), output);
     }
 
-    @Command(name = "export", description = "Write a destination's keys to a new file. They are not encrypted.")
+    @Command(
+            name = "export",
+            description = "Write a destination's keys and readers to a new file. They are not encrypted.")
     void export(
             @Mixin DataOption data,
             @Parameters(paramLabel = "NAME", description = "The destination.") String name,
@@ -45,7 +54,10 @@ final class KeysCommand {
         }
     }
 
-    @Command(name = "import", description = "Import exported keys. Sound keys are never replaced.")
+    @Command(
+            name = "import",
+            description =
+                    "Import exported keys. Sound keys are never replaced. Readers are merged, and revocations win.")
     void importKeys(
             @Mixin DataOption data,
             @Mixin Output output,
@@ -57,6 +69,7 @@ final class KeysCommand {
         } catch (IOException e) {
             throw Problem.cannot("read " + file, e, "Name a file that `hollowmere keys export` wrote.");
         }
+        if (data.directory().readers(name).read().isPresent()) tellRouter(name, data.directory());
         show(name, data.directory(), output);
     }
 
@@ -83,6 +96,87 @@ final class KeysCommand {
                         ? "Deleted the keys of " + name + "."
                         : "Removed the keys of " + name + " from this router. Their file was a hard or symbolic link,"
                                 + " so they still exist under its other name.");
+    }
+
+    @Command(
+            name = "invite",
+            description = {
+                "Print a reader's invitation, which is a secret.",
+                "From the first on, only invited readers can find or reach the destination."
+            })
+    void invite(
+            @Mixin DataOption data,
+            @Mixin Output output,
+            @Parameters(paramLabel = "NAME", description = "The destination.") String name,
+            @Parameters(paramLabel = "READER", description = "Your own name for the reader.") String reader,
+            // Brings back a site whose list is lost. Off because all earlier invitations then stop working, and their
+            // revocations are forgotten. Turn it on if there is no backup. See journal/decisions/invited-readers.md.
+            @Option(names = "--new-list", description = "If the list of readers is lost, begin a new one.")
+                    boolean newList)
+            throws Problem {
+        SiteInvitation invitation = data.directory().readers(name).invite(reader, newList, new SodiumCrypto());
+        tellRouter(name, data.directory());
+        output.show(
+                Json.object(
+                        "ok",
+                        true,
+                        "invitation",
+                        invitation.revealText(),
+                        "address",
+                        invitation.site().revealText()),
+                invitation.revealText());
+        output.progress(
+                "Only invited readers can reach " + name + ". Give this to " + reader + ", and to nobody else.");
+    }
+
+    @Command(name = "revoke", description = "End a reader's invitation and connections, on this router.")
+    void revoke(
+            @Mixin DataOption data,
+            @Mixin Output output,
+            @Parameters(paramLabel = "NAME", description = "The destination.") String name,
+            @Parameters(paramLabel = "READER", description = "The name under which the reader was invited.")
+                    String reader)
+            throws Problem {
+        data.directory().readers(name).revoke(reader);
+        tellRouter(name, data.directory());
+        output.show(
+                Json.object("ok", true, "name", name, "reader", reader),
+                "Revoked " + reader + ". If other routers serve " + name + ", do the same on each.");
+    }
+
+    @Command(
+            name = "readers",
+            description = "Show a destination's invited readers, and their addresses in the PROXY protocol.")
+    void readers(
+            @Mixin DataOption data,
+            @Mixin Output output,
+            @Parameters(paramLabel = "NAME", description = "The destination.") String name)
+            throws Problem {
+        var header = new ProxyHeader(new SodiumCrypto(), data.directory().savedKeys(name));
+        tellRouter(name, data.directory());
+        Optional<ReaderList> list = data.directory().readers(name).read();
+        List<String> readers = list.orElse(ReaderList.EMPTY).names();
+        for (String reader : readers) {
+            String pseudonym = header.pseudonymOf(reader);
+            output.show(Json.object("ok", true, "reader", reader, "pseudonym", pseudonym), pseudonym + "  " + reader);
+        }
+        if (readers.isEmpty())
+            output.progress((list.isEmpty() ? "Anyone with its address" : "Nobody") + " can reach " + name + ".");
+    }
+
+    /** A router that is running reads the list again. One that starts later reads it anyway. */
+    private static void tellRouter(String name, DataDirectory directory) throws Problem {
+        try (Client router = Client.connect(directory.root())) {
+            Client.await(router.request("readers", "name", name));
+        } catch (Refusal e) {
+            throw new Problem("The router cannot use the list of readers.", e.hint());
+        } catch (IOException e) {
+            if (!directory.isInUse()) return;
+            throw Problem.cannot(
+                    "give the running router the list of readers",
+                    e,
+                    "Run `hollowmere keys readers " + name + "` to try again.");
+        }
     }
 
     private static void show(String name, DataDirectory directory, Output output) throws Problem {

@@ -7,6 +7,7 @@ import org.hollowmere.client.Fields;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "lookup", description = "Ask the network whether an address is online, without contacting it.")
@@ -15,9 +16,12 @@ final class LookupCommand extends ClientCommand {
     @Parameters(paramLabel = "ADDRESS", description = "The .hollow address.")
     private Address address;
 
+    @Mixin
+    private InvitationOption invitation = new InvitationOption();
+
     @Override
     void talkTo(Client router) throws IOException, Problem {
-        Fields found = router.lookup(address.revealText());
+        Fields found = router.lookup(invitation.inPlaceOf(address.revealText()));
         var text = new StringBuilder("Online, with lease set version " + found.number("version") + ".");
         if (found.all().containsKey("slot")) {
             text.append(" It is that of slot %d. Floodfills know of the slots %s."

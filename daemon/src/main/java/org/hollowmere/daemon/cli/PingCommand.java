@@ -6,6 +6,7 @@ import org.hollowmere.client.Fields;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,10 +28,14 @@ final class PingCommand extends ClientCommand {
             description = "How many pings to send (default: ${DEFAULT-VALUE}).")
     private int count = 1;
 
+    @Mixin
+    private InvitationOption invitation = new InvitationOption();
+
     @Override
     void talkTo(Client router) throws IOException, Problem {
+        String to = invitation.inPlaceOf(address.revealText());
         for (int i = 0; i < count; i++) {
-            Fields answer = Client.await(router.request("ping", "address", address.revealText()));
+            Fields answer = Client.await(router.request("ping", "address", to));
             output.show(answer.all(), "Answered in " + answer.number("wait_ms") + " ms.");
         }
     }

@@ -20,6 +20,7 @@ import org.hollowmere.daemon.api.ErrorHints;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -57,6 +58,9 @@ final class SendCommand extends ClientCommand {
             description = "With --from: a mailbox stores one message for each key, so sending again is safe.")
     private @Nullable String key;
 
+    @Mixin
+    private InvitationOption invitation = new InvitationOption();
+
     @Override
     void talkTo(Client router) throws IOException, Problem {
         if (key != null && from == null) {
@@ -65,6 +69,7 @@ final class SendCommand extends ClientCommand {
         // Read one byte over the limit, so that a long input is refused and not silently truncated.
         byte[] message =
                 text != null ? text.getBytes(StandardCharsets.UTF_8) : System.in.readNBytes(Message.MAX_DATA + 1);
+        to = invitation.inPlaceOf(to);
         output.progress("Building tunnels...");
         if (from == null) router.openThrowaway();
         else Client.await(router.request("open", "name", from, "publish", false));

@@ -119,9 +119,11 @@ public final class Sites {
         }
 
         private void forward(ByteStream call, Target target) {
-            byte[] header = target.proxyProtocol()
-                    ? proxyHeader.of(call.peer(), call.ports().to())
-                    : new byte[0];
+            String reader = call.reader();
+            int port = call.ports().to();
+            byte[] header = {};
+            if (target.proxyProtocol())
+                header = reader == null ? proxyHeader.of(call.peer(), port) : proxyHeader.ofReader(reader, port);
             Forwarder.forward(call, target.addresses(), header, ports);
         }
     }

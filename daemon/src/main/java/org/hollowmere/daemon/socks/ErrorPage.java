@@ -31,7 +31,8 @@ final class ErrorPage {
         return switch (reason) {
             case BAD_ADDRESS ->
                 "The address is mistyped. Copy it again. A site's address ends in .hollow: a drop's only takes mail.";
-            case NOT_FOUND -> "The site is not online. Check the address, or try again later.";
+            case NOT_FOUND ->
+                "The site is not online, or is only for invited readers. Check the address, or try again later.";
             case PEER_RESTARTED -> "The site has just restarted. Try again.";
             case NOT_READY ->
                 "Your router has not joined the network yet, or is stopping. <code>hollowmere status</code> says why.";

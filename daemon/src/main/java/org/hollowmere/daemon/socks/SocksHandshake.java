@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
@@ -15,6 +16,7 @@ import org.hollowmere.daemon.bytes.Ports;
 import org.hollowmere.daemon.bytes.Splice;
 import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.node.Reactor;
+import org.jspecify.annotations.Nullable;
 
 /** One client's handshake (RFC 1928 and RFC 1929), until its socket is spliced to a byte stream. */
 final class SocksHandshake implements LocalSocket.Handler {
@@ -39,6 +41,7 @@ final class SocksHandshake implements LocalSocket.Handler {
     private final Reactor reactor;
     private Step step = Step.GREETING;
     private byte[] login = {};
+    private @Nullable SiteInvitation invitation;
 
     SocksHandshake(LocalSocket socket, ClientDestinations clientDestinations, Reactor reactor) {
         this.socket = socket;
@@ -89,7 +92,7 @@ final class SocksHandshake implements LocalSocket.Handler {
         else socket.send(choice);
     }
 
-    /** Any name and password are accepted: they serve only to isolate clients from each other. */
+    /** Any name and password are accepted: they isolate clients from each other. A password may be an invitation. */
     private void logIn(byte[] input) throws Malformed {
         var in = new WireReader(input);
         if (in.u8() != LOGIN_VERSION) {
@@ -97,7 +100,13 @@ final class SocksHandshake implements LocalSocket.Handler {
             return;
         }
         in.skip(in.u8());
-        in.skip(in.u8());
+        var password = new String(in.bytes(in.u8()), StandardCharsets.US_ASCII);
+        try {
+            if (SiteInvitation.isMeant(password)) invitation = SiteInvitation.parse(password);
+        } catch (Malformed _) {
+            socket.closeWith(new byte[] {LOGIN_VERSION, 1});
+            return;
+        }
         login = Arrays.copyOf(input, input.length - in.remaining());
         socket.skip(login.length);
         socket.send(new byte[] {LOGIN_VERSION, 0});
@@ -133,7 +142,13 @@ final class SocksHandshake implements LocalSocket.Handler {
         }
         try {
             HostName name = HostName.parse(text);
+            // Or another site's page could test whether its visitor is invited, and act under that reader's name.
+            if (invitation != null && !name.id().equals(invitation.site())) {
+                fail(SocksReply.NOT_ALLOWED);
+                return;
+            }
             Visitor visitor = clientDestinations.visiting(name.id(), login);
+            if (invitation != null) visitor.byteDestination.destination().useInvitation(invitation);
             name.find(visitor.byteDestination, address -> call(visitor, address, port), reason -> fail(reason, port));
         } catch (Malformed _) {
             fail(Reason.BAD_ADDRESS, port);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -28,7 +29,7 @@ class LookupAndPingTest {
             Destination own = onLoop(
                     daemon, () -> daemon.loop().destinations().open(new Seed(new byte[Seed.SIZE]), false, requests));
             Callable<Boolean> lookUp = () -> {
-                requests.lookup(own.address(), own, reply);
+                requests.lookup(new ApiRequest(Map.of("address", own.address().revealText()), reply), own);
                 return true;
             };
 

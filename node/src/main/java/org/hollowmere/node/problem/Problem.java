@@ -8,7 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 
 /** Something that the user can put right: what went wrong, and what to do about it. Never shown as a stack trace. */
-public final class Problem extends Exception {
+public class Problem extends Exception {
     private static final long serialVersionUID = 1;
     private final String what;
     private final String hint;

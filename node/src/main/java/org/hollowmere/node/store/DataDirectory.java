@@ -9,12 +9,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.node.problem.Problem;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,9 @@ public record DataDirectory(Path root) {
     private static final String MAIL_SUFFIX = ".db";
     private static final String HOSTS_SUFFIX = ".hosts";
     private static final String MAILBOX_MARK_SUFFIX = ".mailbox";
-    private static final String CHECK_DISK =
+    static final String NAME_HINT =
+            "Use up to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit.";
+    static final String CHECK_DISK =
             "Check that the directory belongs to you and that its disk has free space, or choose another --data.";
 
     /** Claims the directory for one router, until the result is closed or the process ends. */
@@ -42,6 +45,15 @@ public record DataDirectory(Path root) {
                             "Stop it, or choose another --data."));
         } catch (IOException e) {
             throw Problem.cannot("use the data directory " + root, e, CHECK_DISK);
+        }
+    }
+
+    /** Whether a router may be running on it. */
+    public boolean isInUse() {
+        try (Closeable _ = lock()) {
+            return false;
+        } catch (Problem | IOException _) {
+            return true;
         }
     }
 
@@ -59,8 +71,22 @@ public record DataDirectory(Path root) {
         return Files.exists(root.resolve("router.key"));
     }
 
-    /** Loads a destination's keys, creating them at first use. Needs no lock. */
+    /** Loads the keys of a destination that anyone may reach, creating them at first use. Needs no lock. */
     public Seed destinationKeys(String name) throws Problem {
+        Seed keys = siteKeys(name);
+        if (readers(name).isPrivate()) {
+            throw new ReaderFile.Unsuitable(
+                    name + " is only for invited readers, so it cannot be a mailbox.", "Choose another name.");
+        }
+        return keys;
+    }
+
+    public ReaderFile readers(String name) {
+        return new ReaderFile(this, name);
+    }
+
+    /** As {@link #destinationKeys}, for a caller that also applies the name's {@link #readers}. */
+    public Seed siteKeys(String name) throws Problem {
         Path file = destinationKeyFile(name);
         if (Files.notExists(file) && Files.exists(mailFile(name))) {
             throw new Problem(
@@ -137,27 +163,48 @@ public record DataDirectory(Path root) {
         return namesIn("destinations", KEY_SUFFIX);
     }
 
-    /** The same bytes as the key file, once they have been checked. */
+    /** The keys, once they have been checked, and a private site's readers. */
     public byte[] exportKeys(String name) throws Problem {
-        return FileFormat.DESTINATION_KEY.wrap(savedKeys(name).reveal());
+        byte[] seed = savedKeys(name).reveal();
+        return readers(name)
+                .read()
+                .map(list -> FileFormat.PRIVATE_SITE_KEY.wrap(
+                        new WireWriter().bytes(seed).bytes(list.toBytes()).toBytes()))
+                .orElseGet(() -> FileFormat.DESTINATION_KEY.wrap(seed));
+    }
+
+    /** A private site's readers are merged with those that it has here. */
+    public void importKeys(String name, byte[] exported) throws Problem {
+        try {
+            if (!FileFormat.PRIVATE_SITE_KEY.isHeadingOf(exported)) {
+                importKeyFile(name, exported);
+                return;
+            }
+            var in = new WireReader(FileFormat.PRIVATE_SITE_KEY.unwrap(exported));
+            byte[] keyFile = FileFormat.PRIVATE_SITE_KEY.wrap(in.bytes(Seed.SIZE));
+            ReaderList list = in.remaining() == 0 ? ReaderList.EMPTY : ReaderList.read(in);
+            readers(name).refuseMailbox();
+            importKeyFile(name, keyFile);
+            readers(name).merge(list);
+        } catch (Malformed e) {
+            throw new Problem("Those are not a destination's keys: " + e.getMessage() + ".", "Export them again.");
+        }
     }
 
     /** A damaged key file is set aside, since these may be other keys, and it may yet be mended by hand. */
-    public void importKeys(String name, byte[] exported) throws Problem {
+    private void importKeyFile(String name, byte[] exported) throws Problem, Malformed {
         Path file = destinationKeyFile(name);
+        Seed keys = parseKey(exported, FileFormat.DESTINATION_KEY);
         try {
-            var _ = parseKey(exported, FileFormat.DESTINATION_KEY);
             if (Files.exists(file) && !hasSoundKeys(name)) {
                 markUsed(name);
                 Files.move(file, damagedKeyFile(name), StandardCopyOption.ATOMIC_MOVE);
             }
             if (Files.notExists(file)) PrivateFiles.create(file, exported);
-        } catch (Malformed e) {
-            throw new Problem("Those are not a destination's keys: " + e.getMessage() + ".", "Export them again.");
         } catch (IOException e) {
             throw Problem.cannot("write the key file " + file, e, CHECK_DISK);
         }
-        if (!Arrays.equals(exportKeys(name), exported)) {
+        if (!savedKeys(name).equals(keys)) {
             throw new Problem("There are other keys named " + name + " here already.", "Choose another name.");
         }
         markUsed(name);
@@ -183,6 +230,7 @@ public record DataDirectory(Path root) {
             var _ = erase(damagedKeyFile(name));
             if (used) PrivateFiles.delete(usedMark(name));
             boolean erased = erase(file);
+            var _ = erase(readers(name).path());
             if (isMailbox) adoptDestinationKeys(name, Seed.generate(new SecureRandom()));
             return erased;
         } catch (IOException e) {
@@ -219,11 +267,13 @@ public record DataDirectory(Path root) {
         PrivateFiles.replace(root.resolve("peers"), FileFormat.PEERS.wrap(peers));
     }
 
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
     public static String checkName(String name) throws Problem {
-        if (NAME.matcher(name).matches()) return name;
-        throw new Problem(
-                "That is not a usable name for a destination.",
-                "Use up to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit.");
+        if (isName(name)) return name;
+        throw new Problem("That is not a usable name for a destination.", NAME_HINT);
     }
 
     /** An empty file that tells a lost key from a new name. It is kept apart, since the keys' folder may be lost too. */
@@ -298,7 +348,8 @@ public record DataDirectory(Path root) {
     }
 
     private static Seed parseKey(byte[] file, FileFormat format) throws Malformed {
-        byte[] seed = format.unwrap(file);
+        boolean isPrivate = format == FileFormat.DESTINATION_KEY && FileFormat.PRIVATE_SITE_KEY.isHeadingOf(file);
+        byte[] seed = (isPrivate ? FileFormat.PRIVATE_SITE_KEY : format).unwrap(file);
         if (seed.length != Seed.SIZE) throw new Malformed("it has the wrong length");
         return new Seed(seed);
     }

@@ -12,6 +12,9 @@ public enum FileFormat {
     ROUTER_KEY("hollowmere router key 1\n"),
     BRIDGE_KEY("hollowmere bridge key 1\n"),
     DESTINATION_KEY("hollowmere destination key 1\n"),
+    /** A heading of its own, so that no release serves it to everyone. In an export, its readers follow the key. */
+    PRIVATE_SITE_KEY("hollowmere private site key 1\n"),
+    READERS("hollowmere readers 1\n"),
     ROOT_KEY("hollowmere newsroom root key 1\n"),
     MAIL_GROUP("hollowmere mail group 1\n"),
     TRAFFIC("hollowmere traffic 1\n"),
@@ -28,6 +31,10 @@ public enum FileFormat {
         var checksum = new CRC32C();
         checksum.update(out.toBytes());
         return out.u32(checksum.getValue()).toBytes();
+    }
+
+    boolean isHeadingOf(byte[] file) {
+        return Arrays.equals(Arrays.copyOf(file, heading.length()), Bytes.ascii(heading));
     }
 
     public byte[] unwrap(byte[] file) throws Malformed {

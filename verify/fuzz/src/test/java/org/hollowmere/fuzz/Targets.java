@@ -7,6 +7,7 @@ import org.hollowmere.core.link.LinkSequenceTarget;
 import org.hollowmere.core.link.LinkTarget;
 import org.hollowmere.core.link.NetworkTarget;
 import org.hollowmere.core.link.UdpTarget;
+import org.hollowmere.core.netdb.record.ReadersTarget;
 import org.hollowmere.core.netdb.record.RecordTarget;
 import org.hollowmere.core.netdb.record.RouterInfoTarget;
 import org.hollowmere.core.router.SavedPeersTarget;
@@ -46,6 +47,7 @@ enum Targets {
     NETWORK(NetworkTarget::new),
     NEWSROOM(NewsroomTarget::new),
     PLACES(PlaceTarget::new),
+    READERS(ReadersTarget::new),
     RECORDS(RecordTarget::new),
     SAM(SamTarget::new),
     SAVED_PEERS(SavedPeersTarget::new),

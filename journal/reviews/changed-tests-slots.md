@@ -1,0 +1,13 @@
+# Tests that changed for slots and invited readers
+
+None lost an assertion, or changed its workload, limits or seed. Each passes a new argument, whose value means "as before".
+
+| test | change |
+| --- | --- |
+| `JunkTest`, `LeaseRecordStoreTest`, `ShortRenewalsTest`, `ByzantineRouterTest`, `RealMisdirection`, `LyingFloodfill`, `RecordTarget` | A freshness signature takes `Slot.SOLE` |
+| `ShortRenewalsTest` | Renewals are expected for a key and slot |
+| `SessionManagerTest`, `PreKeySchedulesTest`, `MixedPreKeyIdsTest`, `GarlicTarget` | A session init takes `null` for the reader's secret |
+| `CongestedRequestsTest` | A publication takes its daily keys, and `null` for its readers |
+| `LookupAndPingTest` | The address is in a request |
+| `PlanTest` | `Payloads` takes the identity for the destinations that share an address |
+| `NetDbVectorsTest`, `GarlicVectorsTest` | The same arguments, and new sections at the end. No published vector changed |

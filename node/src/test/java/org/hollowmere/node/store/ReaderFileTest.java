@@ -1,0 +1,122 @@
+package org.hollowmere.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.problem.Problem;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReaderFileTest {
+    private final Crypto crypto = new SodiumCrypto();
+    private final DataDirectory east;
+    private final DataDirectory west;
+    private final ReaderFile file;
+
+    ReaderFileTest(@TempDir Path work) {
+        east = new DataDirectory(work.resolve("east"));
+        west = new DataDirectory(work.resolve("west"));
+        file = east.readers("site");
+    }
+
+    @Test
+    void theFirstInvitationKeepsTheAddressAndASecondForTheSameReaderIsTheSame() throws Exception {
+        Address address = east.destinationKeys("site").address(crypto);
+        SiteInvitation invitation = file.invite("ada", false, crypto);
+        assertThat(invitation.site()).isEqualTo(address);
+        assertThat(file.invite("ada", false, crypto)).isEqualTo(invitation);
+        file.revoke("ada");
+        assertThat(readersAt(east)).isEmpty();
+        assertThat(file.invite("ada", false, crypto)).isNotEqualTo(invitation);
+        assertThatThrownBy(() -> file.revoke("adda")).hasMessageContaining("no reader of that name");
+        assertThatThrownBy(() -> east.destinationKeys("site")).hasMessageContaining("only for invited readers");
+    }
+
+    @Test
+    void anOldExportBringsBackNeitherARevokedReaderNorAPublicSite() throws Exception {
+        var _ = east.destinationKeys("site");
+        byte[] whilePublic = east.exportKeys("site");
+        file.invite("ada", false, crypto);
+        byte[] withAda = east.exportKeys("site");
+        west.importKeys("site", withAda);
+        west.readers("site").invite("ben", false, crypto);
+        file.revoke("ada");
+
+        for (byte[] exported : List.of(east.exportKeys("site"), withAda, whilePublic)) {
+            west.importKeys("site", exported);
+            assertThat(readersAt(west)).containsExactly("ben");
+        }
+        Files.write(west.destinationKeyFile("site"), whilePublic);
+        assertThat(readersAt(west)).containsExactly("ben");
+    }
+
+    @Test
+    void withoutASoundListTheSiteIsNeitherOpenedNorExported() throws Exception {
+        file.invite("ada", false, crypto);
+        byte[] sound = Files.readAllBytes(file.path());
+        for (int at = 0; at < sound.length; at++) {
+            byte[] flipped = sound.clone();
+            flipped[at] ^= 1;
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
+                Files.write(file.path(), damaged);
+                assertThatThrownBy(() -> SiteKeys.load(east, "site")).hasMessageContaining("is damaged");
+            }
+        }
+        assertThatThrownBy(() -> file.invite("ben", true, crypto)).hasMessageContaining("is damaged");
+
+        Files.delete(file.path());
+        assertThatThrownBy(() -> SiteKeys.load(east, "site")).hasMessageContaining("is missing");
+        assertThatThrownBy(() -> east.exportKeys("site")).hasMessageContaining("is missing");
+        assertThatThrownBy(() -> file.invite("ben", false, crypto)).hasMessageContaining("is missing");
+        assertThat(readersAt(east)).isEmpty();
+        file.invite("ben", true, crypto);
+        assertThat(readersAt(east)).containsExactly("ben");
+    }
+
+    @Test
+    void oneReaderTooManyIsRefusedAndChangesNothing() throws Exception {
+        file.invite("ada", false, crypto);
+        var random = new SplittableRandom(1);
+        file.merge(new ReaderList(
+                IntStream.range(1, Readers.MAX)
+                        .mapToObj(number -> new Readers.Invited("r" + number, Seed.generate(random)))
+                        .toList(),
+                List.of()));
+        assertThatThrownBy(() -> file.invite("ben", false, crypto)).hasMessageContaining("64 readers");
+        assertThat(readersAt(east)).hasSize(Readers.MAX);
+    }
+
+    @Test
+    void anInvitationSurvivesPastingButNoMistake() throws Exception {
+        SiteInvitation invitation = file.invite("ada", false, crypto);
+        String text = invitation.revealText();
+        String pasted =
+                "\"" + text.substring(0, 72) + "\r\n " + text.substring(72).toUpperCase(Locale.ROOT) + "\".";
+        assertThat(SiteInvitation.parse(pasted)).isEqualTo(invitation);
+        for (int at = 0; at < text.length(); at++) {
+            String mistyped = text.substring(0, at) + (text.charAt(at) == 'a' ? 'b' : 'a') + text.substring(at + 1);
+            assertThatThrownBy(() -> SiteInvitation.parse(mistyped)).isInstanceOf(Malformed.class);
+        }
+    }
+
+    private static List<String> readersAt(DataDirectory directory) throws Problem {
+        Readers readers =
+                Objects.requireNonNull(SiteKeys.loadOrShut(directory, "site").readers(), "it is public");
+        return readers.all().stream().map(Readers.Invited::name).toList();
+    }
+}
