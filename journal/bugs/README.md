@@ -5,21 +5,19 @@ Written by `scripts/journal-index`.
 ## Open
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
-- [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
-- [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
+- [A tip becomes provisional without the warning](provisional-without-warning.md)
 - [On real processes an outage's p99 is ten times the floor](real-outage-is-slow.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
@@ -115,6 +113,7 @@ Written by `scripts/journal-index`.
 - [Datagrams did not reach a restarted destination for 52 s](datagrams-miss-a-restarted-peer.md)
 - [A renewal under a date far ahead hid stored mail from its source](date-ahead-forgets-retention.md)
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
+- [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
 - [A source who deleted replies had a new tip shown before an older reply](deleted-replies-disorder-tips.md)
@@ -322,6 +321,7 @@ Written by `scripts/journal-index`.
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
 - [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
 - [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
+- [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
@@ -481,6 +481,7 @@ Written by `scripts/journal-index`.
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
+- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)

@@ -2,7 +2,7 @@
 
     Findings: K21
     Status: fixed
-    Test: verify/audit/judge/selftest.py
+    Test: verify/harness/run self-test
 
 **How it showed.** One run in eleven of `verify/audit/run short` failed `send_is_answered`, and with it `./check`.
 

@@ -1,7 +1,7 @@
 # Behind bridges, ordinary messages time out while another bridge works
 
     Status: open
-    Test: verify/promises/router/record bridges bridged-restarts
+    Test: verify/harness/run router bridges bridged-restarts
 
 Every failure is explicit, so promise 1 holds. R13, R14 and R53 do not, and so R65 does not.
 

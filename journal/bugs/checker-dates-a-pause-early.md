@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: verify/promises/router/record
+    Test: verify/harness/run router
 
 **How it showed.** The check of the router's promises found it: R8 broke once in `freeze`, seed 9701, at 338c7f5d. A mailbox had stored the message and confirmed it within 0.11 s, so the router was right.
 

@@ -16,4 +16,4 @@ near link: 5 KB that nothing counted. `GatewayForwarder.recent` held up to 4,096
 
 **Rerun.** The attack on a real router, with this fix alone: it was still running after all 48,000 tunnels (311 s, 52 MB). Before, it ran out of heap after 42 MB. With all of the relay's fixes the same attack peaked at 20 MB of heap.
 
-**Attacked.** The attack ran to its end in [the siege](../../verify/siege/README.md), beside five others. By reading, no frame and no waiter for room or for a dial still refers to a closed hop.
+**Attacked.** The attack ran to its end in [the siege](../../verify/harness/README.md), beside five others. By reading, no frame and no waiter for room or for a dial still refers to a closed hop.

@@ -17,4 +17,4 @@ A floodfill's answers are not limited again. Each follows a request, and it serv
 
 **Rerun.** The attack on a real router: 21 to 28% of a core, and every honest ping answered, the slowest in 93 ms.
 
-**Attacked.** The attack ran eight times in [the siege](../../verify/siege/README.md), beside five others, and the router's site served every visit. The dials that a floodfill's answers cause were not tried.
+**Attacked.** The attack ran eight times in [the siege](../../verify/harness/README.md), beside five others, and the router's site served every visit. The dials that a floodfill's answers cause were not tried.

@@ -2,9 +2,9 @@
 
     Findings: new
     Status: fixed
-    Test: NewStreamFloodTest, CrowdTest, PowDifficultyTest, PlaceRenewalTest, verify/siege/run
+    Test: NewStreamFloodTest, CrowdTest, PowDifficultyTest, PlaceRenewalTest, verify/harness/run siege
 
-**How it showed.** [The siege](../../verify/siege/README.md) confirmed 583 of 600 messages, and the others failed with `peer_full`. Its `streams` attack alone failed 30 of 72.
+**How it showed.** [The siege](../../verify/harness/README.md) confirmed 583 of 600 messages, and the others failed with `peer_full`. Its `streams` attack alone failed 30 of 72.
 In the test, 250 streams a second failed 11 of 20.
 
 **Cause.**

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: verify/promises/router/record dead-bootstrap, by chance
+    Test: verify/harness/run router dead-bootstrap, by chance
 
 At ccc01354, with seed 52201, `mail-hosts found --wait-minutes 2` was started together with 16 routers on busy cores, and had four cards. Within seconds of their joining it gave up:
 there was no safe way, and it said to wait for an hour or more. No fault had been injected. That voided `dead-bootstrap`, and the same refusal voided `clocks`: two of the ten plans that found hosts. None of ten failed so at cf72fa38.

@@ -1,7 +1,7 @@
 # A source is told that nothing is stored while the hosts keep their tip
 
     Status: fixed
-    Test: OverdueTipTest, verify/promises/newsroom/record --only a_tip_that_nobody_has_fetched
+    Test: OverdueTipTest, verify/harness/run newsroom --only a_tip_that_nobody_has_fetched
 
 Hosts keep a tip that no desk has fetched past its date. Its source is then told "Nothing is stored under this phrase", and to send it again. That is a wrong answer (T10, T11). Nothing is lost,
 but a source who believes that the tip has gone is mistaken, and one who sends it again takes a needless risk.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: verify/promises/router/record surge
+    Test: verify/harness/run router surge
 
 R45 is broken: 226 of 2,241 ordinary messages failed with seed 31101, to plain destinations as well as to mailboxes. Each failure is explicit and true, and nothing confirmed is lost.
 

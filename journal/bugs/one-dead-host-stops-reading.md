@@ -1,7 +1,7 @@
 # While one host is down, restarts or a new host leave a newsroom closed
 
     Status: fixed
-    Test: verify/promises/newsroom/record --only three_hosts_one_down_others_restart,a_host_is_added_while_one_of_two_is_down
+    Test: verify/harness/run newsroom --only three_hosts_one_down_others_restart,a_host_is_added_while_one_of_two_is_down
 
 A host that starts serves only once it has heard every other. So while one is down, two things fail that worked at 179b17f6 (T19). Both failures are explicit, nothing is lost, and they end when that host is back or replaced.
 

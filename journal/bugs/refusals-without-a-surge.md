@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: verify/promises/router/record, whose plan surge then shares its cores
+    Test: verify/harness/run router, whose plan surge then shares its cores
 
 R13 broke at ccc01354, with seed 52201. Of 3,183 messages between untouched routers, away from the surge, 235 got `no_capacity` and 12 timed out. One in 100 may fail. Every failure was explicit.
 

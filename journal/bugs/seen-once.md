@@ -2,7 +2,7 @@
 
     Findings: K18
     Status: open
-    Test: verify/audit/small
+    Test: verify/harness/run small
 
 Two runs once showed failures or long waits that nobody has explained, and a third has only a likely cause. Their histories are gone and none has been reproduced, so no test shows them.
 

@@ -30,5 +30,5 @@ users of a large carrier's NAT. The table evicts a crowded subnet's links when i
 **Rerun.** The attack on a real router, adapted since there is no second pool: 504 tunnels with full tables, all credit spent on waiting datagrams or cells, full gateways, and 16,200 links opened.
 The router ran on, and its heap peaked at 96 MB, against 117 MB in the three shares that were attacked. 550 seeds of the fault search found no failure. Not run: a real floodfill with destinations under every attack at once.
 
-**Attacked.** A real floodfill with a mailbox and a site stood [six attacks at once](../../verify/siege/README.md) for ten minutes, in at most 266 MiB of resident memory. Its store of records was not filled.
+**Attacked.** A real floodfill with a mailbox and a site stood [six attacks at once](../../verify/harness/README.md) for ten minutes, in at most 266 MiB of resident memory. Its store of records was not filled.
 The shares by subnet could be spent [from inside a neighbour's /16](shared-subnet.md), and the smaller table [exposed newcomers](newcomers-evicted-first.md). Both are mended.

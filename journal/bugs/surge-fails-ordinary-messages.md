@@ -1,7 +1,7 @@
 # In a surge of newcomers, more than one ordinary message in a hundred fails
 
     Status: open
-    Test: verify/promises/router/record surge
+    Test: verify/harness/run router surge
 
 R45 is broken on real processes. Every failure is explicit, and the five promises hold. One run each:
 

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: verify/audit/judge/selftest.py, scripts/suspends-test
+    Test: verify/harness/run self-test, scripts/suspends-test
 
 **How it showed.** By reading. After [a suspend](../decisions/suspended-machine.md) of 30 s, `./check` discarded every JUnit failure of that run, and broken rules such as `no_expired_lease` and `failure_ends_the_stream`.
 

@@ -2,6 +2,7 @@
 
 Written by `scripts/journal-index`.
 
+- [A hundred thousand streams to one address](a-hundred-thousand-streams.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
@@ -10,6 +11,7 @@ Written by `scripts/journal-index`.
 - [Cell sizes](cell-sizes.md)
 - [Lines that change](changing-lines.md)
 - [`./check` runs named steps](check-in-steps.md)
+- [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
 - [Congestion control above the links](congestion-control.md)
 - [A crowd of strangers](crowds.md)
 - [Calling libsodium without allocating](crypto-libsodium.md)
@@ -26,6 +28,7 @@ Written by `scripts/journal-index`.
 - [Hosted mail on a thin line](hosted-mail-on-a-thin-line.md)
 - [Hostile neighbours, and a relay that took a jam for idleness](hostile-neighbours.md)
 - [Invalid keys, and retry loops that keep a dead choice](invalid-keys.md)
+- [Sites for invited readers](invited-readers.md)
 - [Can the checker fail?](lab-checker.md)
 - [Where bytes, packets and time go](lab-cost-by-purpose.md)
 - [A history that is small enough to keep, carry and check](lab-history.md)
@@ -61,6 +64,7 @@ Written by `scripts/journal-index`.
 - [Small files first, and leaving a dead host on a slow line](newsroom-transfers.md)
 - [Telling people only what is known](newsroom-what-is-known.md)
 - [One congestion controller](one-controller.md)
+- [One harness for every black-box check](one-harness.md)
 - [One class decides what is believed of the table](one-judge-of-the-table.md)
 - [One replicated store](one-replicated-store.md)
 - [The console and the packages](operator-console-and-packages.md)
@@ -82,6 +86,7 @@ Written by `scripts/journal-index`.
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)
 - [A stand-in for the cryptography in large simulations](sim-stand-in-crypto.md)
 - [Running one simulation on many threads](sim-windows.md)
+- [One address on several routers](slots.md)
 - [Receipts on a narrow line](smaller-receipts.md)
 - [Handing messages over: the application socket and mailboxes](socket-and-mailboxes.md)
 - [Stale leases](stale-leases.md)

@@ -5,7 +5,7 @@
 **The problem.** A receipt from a mailbox promises that the letter is on disk. SIGKILL cannot test that, since the kernel keeps what was
 written and not synced.
 
-**The test** is [`powercut/`](../../verify/powercut/README.md), on real processes. A `bench` network of 40 routers and two sending routers ran on one
+**The test** is [`powercut/`](../../verify/harness/README.md), on real processes. A `bench` network of 40 routers and two sending routers ran on one
 virtual machine. Four mailbox routers ran on another, which four times lost its programs and its unsynced writes, under about 200 letters a
 second. For the last two cuts its disk was held to 300 operations a second, so that a sync took longer. Two of the four were the control,
 with `fsync` disabled, and met the same cuts.

@@ -133,7 +133,7 @@ So on an idle machine the old design just held too; on 8 cores, which the surge 
 
 ## What is missed
 
-In [the audit's surge](../../verify/audit/README.md#before-links-and-congestion-control-were-rebuilt) confirmations still dip, by up to two fifths, nearly always in the first 15 s. Seniority at the relays is what to try next, with
+In [the audit's surge](../reviews/audit-runs.md#before-links-and-congestion-control-were-rebuilt) confirmations still dip, by up to two fifths, nearly always in the first 15 s. Seniority at the relays is what to try next, with
 an exception for a restart that a newcomer cannot claim.
 
 Conversations begun in the surge outlast it. They last 30 s on average, so 30 s after a tenfold surge the load is still 1 + 9/e, about four times the usual, and these lines

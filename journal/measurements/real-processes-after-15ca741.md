@@ -64,7 +64,7 @@ No router crashed, and the driver was at most 6 ms late. The `outage` beside it 
 The checker examined 3,166 lookups, against about 1,730 in the other five runs.
 
 Only the reports' summaries were kept, so the failure was not traced. One guess is that a single popular destination was unreachable for a while:
-five of them receive 30% of the traffic, or 6% each. The [audit](../../verify/audit/README.md#earlier-on-the-same-day) has also seen streams stay stuck in small networks, and
+five of them receive 30% of the traffic, or 6% each. The [audit](../reviews/audit-runs.md#earlier-on-the-same-day) has also seen streams stay stuck in small networks, and
 nothing shows whether the cause is the same. **This is an open bug.** The next step is to repeat the second command until it fails, and keep the history.
 
 ## The limits

@@ -3,6 +3,7 @@
 Written by `scripts/journal-index`.
 
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
+- [The audit's plans, changes and runs](audit-runs.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
 - [Tests that changed when mat2 was replaced](changed-tests-cleaning.md)
 - [The tests of sources and desks that changed with the store](changed-tests-clients-on-the-store.md)
@@ -18,10 +19,13 @@ Written by `scripts/journal-index`.
 - [Tests changed with the redesign of membership](changed-tests-membership.md)
 - [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
 - [Changed tests of hosts and administrators, after the move onto the store](changed-tests-newsroom-hosts.md)
+- [Changed tests: nothing is sealed on one host's word](changed-tests-one-hosts-word.md)
+- [Tests changed when places came to be counted](changed-tests-places.md)
 - [The tests that changed with the work on relays](changed-tests-relay.md)
 - [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)
 - [Changed tests, checked by someone else](changed-tests-reviewed.md)
 - [The tests that changed after `6d35a584`](changed-tests-second-reading.md)
+- [Tests that changed for slots and invited readers](changed-tests-slots.md)
 - [The changed tests of uploads, replies and cleaning, checked by a second reader](changed-tests-sources.md)
 - [Tests that changed with the store's engine and the fault search](changed-tests-store.md)
 - [Changed tests of streams, checked by someone else](changed-tests-streams.md)
@@ -38,6 +42,9 @@ Written by `scripts/journal-index`.
 - [Another attempt to silence a router from one machine](floods-second-attempt.md)
 - [A third attempt to stop or silence a router](floods-third-attempt.md)
 - [Internal reviews of the protocol and the newsroom](internal-reviews.md)
+- [The newsroom's first checker, and its runs](newsroom-rounds.md)
+- [From four checkers to one harness](one-harness.md)
+- [The promise checkers' special plans, and how their rules changed](promise-checkers.md)
 - [Checks of every promise, on real processes](promise-checks.md)
 - [A second reader](second-reader.md)
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)

@@ -35,6 +35,6 @@ are in `OldMailTest`, on files that those programs really made.
 
 ## The checkers
 
-[The router's](../../verify/promises/README.md#what-has-changed-since-557cbaf4) lists its changed rules. Its hosts are relays that it had already, so no draw changes, but one: a host keeps its disk if another has lost its own and does not serve yet.
+[The router's](promise-checkers.md#what-has-changed-since-557cbaf4) lists its changed rules. Its hosts are relays that it had already, so no draw changes, but one: a host keeps its disk if another has lost its own and does not serve yet.
 A run now also waits, within the same 60 s, until confirmed mail has been read (`all_read`). A second reader has checked that.
 The audit and the siege use `one_copy`, and no rule of theirs has changed.

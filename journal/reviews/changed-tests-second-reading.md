@@ -23,7 +23,7 @@ Nothing changed in `verify/audit` or `verify/newsroom`.
 
 ## The checkers of the promises
 
-[Their list of changes](../../verify/promises/README.md#what-has-changed-since-557cbaf4) agrees with the commits that adapted them. The commit that split them into files was not read line by line:
+[Their list of changes](promise-checkers.md#what-has-changed-since-557cbaf4) agrees with the commits that adapted them. The commit that split them into files was not read line by line:
 it kept the number of checks (75 and 192), and both self-tests pass.
 
 | row | verdict |

@@ -184,7 +184,7 @@ Two more readers tried `15ca741` on real processes. The fixes are in [the journa
 | S4 | high | Empty letters were nearly free, and a desk fetched only 776 a check. | A least size, a price that rises with the rate, and 128 requests in flight. |
 | S9 | low | Files dated years ahead left a tombstone that no host took. | Such a letter is malformed. |
 
-After those fixes, one more reader [checked a record of real sources and desks](../../verify/newsroom/README.md) against each promise.
+After those fixes, one more reader [checked a record of real sources and desks](newsroom-rounds.md) against each promise.
 
 | | severity | finding | fix |
 | --- | --- | --- | --- |

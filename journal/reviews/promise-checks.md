@@ -1,6 +1,6 @@
 # Checks of every promise, on real processes
 
-Each run of [the two checkers](../../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The sections of 2027-01-06 and of ccc01354 have the exceptions.
+Each run of [the two checkers](../../verify/harness/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The sections of 2027-01-06 and of ccc01354 have the exceptions.
 *Kept* means only that no run broke a row. The checkers had 3 to 23 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
 
 Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
@@ -159,7 +159,7 @@ These stories ended: all 8 of `hostile`, 18 of 19 of `hosts`, 17 of 18 of `roste
 So T28, T40, T42, T47 to T53, T55 and T60 to T63 were not checked, and T27 and T29 to T32 only in part.
 
 These have not yet run to their end on the store at any commit, so their port is unproved: the seven of `pages`; `a_removed_host_runs_on`; `mail_and_rosters_expire` and the two on retention; and nine of `desks`, the new `a_source_waits_before_calling` among them.
-[The second checker](../../verify/newsroom/README.md) was ported too, but only its self-test has run.
+[The second checker](newsroom-rounds.md) was ported too, but only its self-test has run.
 
 ### The newsroom under a crowd
 
@@ -190,7 +190,7 @@ This was before mailboxes had hosts, so R30 broke in seven plans. The machine wa
 
 ### Changes to the checkers
 
-[The README](../../verify/promises/README.md#what-has-changed-since-557cbaf4) lists them. Two ask less of the product than before, because the store gives those things up: T19's receipt, and T54 with two hosts.
+[The README](promise-checkers.md#what-has-changed-since-557cbaf4) lists them. Two ask less of the product than before, because the store gives those things up: T19's receipt, and T54 with two hosts.
 T57's first claim knew only one of two true reasons for a refusal. On seed 31004 a story looked under T38 for a tip that had been refused, and it now has a confirmed one to lose.
 Some stories ran twice on the store, on different commits and seeds, and none was repeated to make it pass. **Nobody else has yet read these changes.**
 
@@ -232,7 +232,7 @@ The last whole checks, seeds 11301 and 11302, were of ab9db456. Neither was void
 - **T17**, in `load3`: after a partition of 20 s, [a desk found no safe way](../bugs/partition-stops-a-desk.md) at all of its last seven calls.
 
 The slowest restart took 34.8 s in `two-cores`, and 13.5 s in any other plan. The newsroom's loads confirmed 26 tips, 10 replies and 4 deletions, under 19 faults.
-Beside them, [`verify/newsroom/run`](../../verify/newsroom/README.md) kept every rule with three hosts and seed 11303, in 34 tips and 15 replies under 13 faults of hosts. Six of its 27 rules had no case. [Power cuts](#power-cuts) lost nothing.
+Beside them, [`verify/newsroom/run`](newsroom-rounds.md) kept every rule with three hosts and seed 11303, in 34 tips and 15 replies under 13 faults of hosts. Six of its 27 rules had no case. [Power cuts](#power-cuts) lost nothing.
 These ran at once, on eight, ten and five cores, at a machine load of up to 217, and 129 on average.
 
 The earlier runs broke R30 too, and these:
@@ -361,7 +361,7 @@ The last two plans of seed 7101 overlapped with the newsroom's checker, and the 
 
 ## Hostile routers and hosts, and a popular address
 
-The first runs of [these plans](../../verify/promises/README.md#hostile-routers-and-hosts-and-a-popular-address), each on four cores of a busy machine. Their author also wrote the cure below. The first four ran before the plans were committed, on 550eb3a8 or soon after.
+The first runs of [these plans](promise-checkers.md#hostile-routers-and-hosts-and-a-popular-address), each on four cores of a busy machine. Their author also wrote the cure below. The first four ran before the plans were committed, on 550eb3a8 or soon after.
 
 | plan | seed | result |
 | --- | --- | --- |
@@ -383,7 +383,7 @@ Neither check cut a real machine's power. Each shut an ext4 image down without f
 
 | commit | check | cuts | confirmed | lost | doubled or damaged |
 | --- | --- | --- | --- | --- | --- |
-| 28d972bc | a mailbox (R31), with [`verify/powercut/run`](../../verify/powercut/README.md) | 19 | 65,800 | 0 | 0 |
+| 28d972bc | a mailbox (R31), with [`verify/powercut/run`](../../verify/harness/README.md) | 19 | 65,800 | 0 | 0 |
 | 28d972bc | its control, with syncing disabled | 19 | 29,917 | 28,957 | 0 |
 | 7fcf2c88 | a newsroom's hosts (T55), with `verify/powercut/newsroom` | 12 | 17 | 0 | 0 |
 | 7fcf2c88 | its control | 2 | 4 | 2 | 0 |

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On loopback. verify/bridges/run adds firewalls, proxies and a line with loss. */
+/** On loopback. verify/harness/run bridges adds firewalls, proxies and a line with loss. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the field.
 class BridgeIT {
     private static final String NGINX = """

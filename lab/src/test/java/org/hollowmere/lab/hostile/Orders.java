@@ -8,7 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 
-/** How {@code verify/promises} talks to an altered router or host: through the folder {@code hostile.folder}. */
+/** How {@code verify/harness} talks to an altered router or host: through the folder {@code hostile.folder}. */
 public final class Orders {
     private static final long MAX_SEEN_BYTES = 200 << 20;
 

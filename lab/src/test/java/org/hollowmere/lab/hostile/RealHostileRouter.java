@@ -14,7 +14,7 @@ import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A real router that obeys {@link Orders}: each {@link Betrayal}, and {@code FORGE}. {@code verify/promises/hostile}
+ * A real router that obeys {@link Orders}: each {@link Betrayal}, and {@code FORGE}. {@code verify/harness/hostile}
  * builds it into a copy of the program.
  */
 public final class RealHostileRouter implements Harness {

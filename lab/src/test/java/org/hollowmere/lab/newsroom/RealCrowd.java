@@ -26,7 +26,7 @@ import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Suite;
 
 /**
- * The people of verify/promises/newsroom/crowd.py. A process for each command would spend the machine on starting, so these keep
+ * The people of verify/harness/newsroom/load/crowd.py. A process for each command would spend the machine on starting, so these keep
  * their routers, as the pages do. Each thing that they do is printed as the checker records a command. They judge nothing.
  *
  * <p>The arguments are the bootstrap file, a word for every text, a folder for exports, the number of sources' routers, and the desks' folders. The first

@@ -12,7 +12,7 @@ import org.hollowmere.store.rpc.RpcTransport;
 
 /**
  * A real host that tells every caller the {@link LyingHost.Lie}s that its {@link Orders} name. {@code
- * verify/promises/hostile} builds it into a copy of the program.
+ * verify/harness/hostile} builds it into a copy of the program.
  */
 public final class RealHostileHost implements RpcTransport.Service {
     private final Orders orders = new Orders();

@@ -55,7 +55,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attacks of {@link AmplificationTest} on a real floodfill, for {@code verify/promises}, which counts the packets.
+ * The attacks of {@link AmplificationTest} on a real floodfill, for {@code verify/harness}, which counts the packets.
  * Arguments: the attack, the floodfill's contact card, our own IP address, and those that it should be made to send to.
  */
 public final class RealMisdirection implements LinkListener, NetworkTime {

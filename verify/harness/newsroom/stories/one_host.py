@@ -1,0 +1,47 @@
+"""What may be done on the word of one host."""
+
+from asyncio import sleep
+
+from newsroom.commands import whole
+from newsroom.room import Room
+from newsroom.story import first_thread, story, warned
+
+
+@story("hosts")
+async def replies_wait_for_a_second_host(room: Room) -> None:
+    _, two = await room.open()
+    await room.sent("s")
+    thread = first_thread(await room.inbox("Ada"))
+    earlier, unfetched = await room.reply("Ada", thread), await room.sent("t")
+    two.kill()
+    inbox, visit = await room.inbox("Ada"), await room.replies("s")
+    room.claim("T64", whole(inbox, unfetched) and warned(inbox), "a desk fetches tips, with a warning", inbox)
+    room.claim("T64", not visit.row(earlier.msg) and warned(visit), "no reply is shown, nor called absent", visit)
+    later = await room.reply("Ada", thread)
+    room.claim("T64", later.code, "no reply is sent", later)
+    two.start()
+    await room.settled()
+    await room.desk("list", "Ada")
+    visit = await room.replies("s")
+    room.claim("T3", whole(visit, earlier), "the earlier reply is shown once both are back", visit)
+    room.claim("T4", whole(visit, later) == later.says("has been kept"), "the later one only if kept", later, visit)
+
+
+@story("hosts")
+async def a_source_consents_to_an_old_roster(room: Room) -> None:
+    one, two = await room.open(desks=("Ada", "Ben"))
+    old = one.snapshot()
+    await room.sign("remove-journalist", "Ben")
+    await room.publish()
+    two.kill()
+    one.come_back(old)
+    await sleep(25)
+    tip = await room.send("s", options=["--send-unchecked"])
+    room.claim("T20", tip.code or tip.says("cannot check"), "the source is warned", tip)
+    room.claim("T33", tip.code or "Ben" not in tip.rows[-1]["readers"], "nothing is sealed to one who has left", tip)
+    early = await room.inbox("Ben")
+    two.start()
+    await room.settled()
+    late, inbox = await room.inbox("Ben"), await room.inbox("Ada")
+    room.claim("T64", not early.row(tip.msg) and not late.row(tip.msg), "no honest host gives it to him", early, late)
+    room.claim("T20", tip.code or whole(inbox, tip), "his colleague reads it", tip, inbox)
