@@ -72,8 +72,8 @@ final class DropPolicy {
             Registration registration = registrationFor(entry, holdings).orElse(null);
             if (registration == null) return refuse(Reason.NOT_ALLOWED);
             Grant grant = registration.grant();
-            if (entry.kind() == DropFormat.REGISTRATION && registration.isOpen() && !takesMail(registration, holdings))
-                return refuse(Reason.NOT_ALLOWED);
+            boolean windsDown = entry.kind() == DropFormat.ERASURE || (replaces && !registration.isOpen());
+            if (!windsDown && MailPolicy.isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
             return replaces || holdings.bytesOf(account(grant, entry.kind())) < MailPolicy.upkeepBytes(grant)
                     ? Optional.empty()
                     : refuse(Reason.QUOTA);

@@ -78,7 +78,11 @@ public final class HostedDrop implements Drop {
         synchronized (this) {
             opening = null;
         }
-        register(false);
+        try {
+            register(false);
+        } catch (StorageFailure e) {
+            if (e.kind() != StorageFailure.Kind.REVOKED) throw e;
+        }
     }
 
     @Override

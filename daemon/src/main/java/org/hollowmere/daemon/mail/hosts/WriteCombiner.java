@@ -6,13 +6,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Signal;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +45,7 @@ final class WriteCombiner {
         final List<Entry> entries = new ArrayList<>();
         final WireWriter credential = new WireWriter();
         final CompletableFuture<Receipts> receipts = new CompletableFuture<>();
+        final Signal changed = new Signal();
         long endsAt = clock.getAsLong();
         long sentAt;
     }
@@ -77,8 +78,11 @@ final class WriteCombiner {
         Request request;
         int first;
         synchronized (this) {
-            if (open == null || bytesOf(open.entries) + bytesOf(entries) > MAX_BYTES) open = new Request();
-            notifyAll();
+            if (open != null && bytesOf(open.entries) + bytesOf(entries) > MAX_BYTES) {
+                open.changed.raise();
+                open = null;
+            }
+            if (open == null) open = new Request();
             request = open;
             first = request.entries.size();
             request.entries.addAll(entries);
@@ -116,16 +120,24 @@ final class WriteCombiner {
     }
 
     /** A request that is full goes at once. */
-    private synchronized void awaitTurn(Request request) {
+    private void awaitTurn(Request request) {
         try {
-            for (long wait; open == request && (wait = dueAt() - clock.getAsLong()) > 0; )
-                TimeUnit.NANOSECONDS.timedWait(this, wait);
+            for (long wait; (wait = takeTurn(request, false)) > 0; )
+                request.changed.await(Duration.ofMillis(Math.ceilDiv(wait, 1_000_000)));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+            takeTurn(request, true);
         }
+    }
+
+    /** Returns 0 if it has, and otherwise how long it must wait. */
+    private synchronized long takeTurn(Request request, boolean atOnce) {
+        long wait = open == request && !atOnce ? dueAt() - clock.getAsLong() : 0;
+        if (wait > 0) return wait;
         if (open == request) open = null;
         inFlight++;
         request.sentAt = lastSentAt = clock.getAsLong();
+        return 0;
     }
 
     private boolean isCongested() {
@@ -141,7 +153,7 @@ final class WriteCombiner {
     private synchronized void onEnded(Request request, boolean wasAnswered) {
         inFlight--;
         lastEndedAt = clock.getAsLong();
-        notifyAll();
+        if (open != null) open.changed.raise();
         if (!wasAnswered) return;
         long sample = lastEndedAt - request.sentAt;
         leastRoundTrip = Math.min(leastRoundTrip, sample);

@@ -1,0 +1,366 @@
+package org.hollowmere.lab.drops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.daemon.mail.box.Position;
+import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.drop.DropFormat;
+import org.hollowmere.daemon.mail.drop.DropKey;
+import org.hollowmere.daemon.mail.drop.DropSecrets;
+import org.hollowmere.daemon.mail.drop.Envelope;
+import org.hollowmere.daemon.mail.drop.Letter;
+import org.hollowmere.daemon.mail.drop.Postage;
+import org.hollowmere.daemon.mail.hosts.Revocation;
+import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.daemon.mail.send.Courier;
+import org.hollowmere.lab.faults.LyingHost.Lie;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.wire.DecryptionKey;
+import org.hollowmere.store.wire.EncryptionKey;
+import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.api.Test;
+
+/** Drops in virtual time, with real hosts, senders and owners. A round trip takes 0.6 to 1.2 s. */
+@org.junit.jupiter.api.Tag("slow")
+class DropStoriesTest {
+    private static final long QUOTA = 64 << 20;
+    private static final long ROUND_TRIP = 1200;
+    private static final Patience ALL = Patience.all(Duration.ofSeconds(30));
+
+    @Test
+    void aFurtherMessageTakesOneRoundTripEvenBehindOthersAndIsPushedInAnother() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            world.sleep(20);
+            var sender = new Sender(world);
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            world.sleep(5);
+            Sender.Sent alone = sender.send("s", drop);
+            assertThat(world.await("the push", () -> owner.read.size() == 2)).isLessThan(ROUND_TRIP + 100);
+            for (int i = 0; i < 200; i++, world.sleep(0.02)) sender.send("s", drop);
+            sender.awaitOutcomes();
+
+            assertThat(sender.sent.subList(1, 202))
+                    .allMatch(it -> it.outcome.equals("stored") && it.endedAt - it.acceptedAt < ROUND_TRIP * 1.25);
+            assertThat(alone.until - alone.acceptedAt)
+                    .isBetween(
+                            Duration.ofDays(30).minusMinutes(2).toMillis(),
+                            Duration.ofDays(31).toMillis());
+            assertThat(owner.readAll()).isEqualTo(textsOf(sender));
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isLessThan(70);
+        });
+    }
+
+    @Test
+    void acksAndKeysOutliveTheOwnersMachine() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            var sender = new Sender(world);
+            for (int i = 0; i < 4; i++) sender.send("s", drop, i == 3 ? 1 << 20 : 0, "key " + i);
+            sender.awaitOutcomes();
+
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1", "s/2", "s/3");
+            String label = owner.read.getFirst().message().stream();
+            owner.ack(owner.read.get(1));
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("s/2", "s/3");
+            assertThat(owner.read.getFirst().message().stream()).isEqualTo(label);
+            owner.ack(owner.read.getLast());
+            owner.goAway();
+
+            assertThat(sender.sendAndWait("again", drop, 0, "key 0")).isEqualTo("stored");
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            assertThat(new Sender(world).sendAndWait("other", drop, 0, "key 0")).isEqualTo("stored");
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("s/4", "other/0");
+            assertThat(owner.read).noneMatch(it -> it.posting().followsGap());
+        });
+    }
+
+    @Test
+    void anOwnerWhoWasAwayForMonthsGetsWhatHasNotExpiredAndIsToldOfTheGap() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            world.skipDays(200);
+            var sender = new Sender(world);
+            sender.sendAndWait("read", drop);
+            owner = owner.onAnotherMachine();
+            owner.readAll();
+            owner.ack(owner.read.getFirst());
+            owner.goAway();
+            sender.sendAndWait("unread", drop);
+            world.skipDays(5);
+            sender.sendAndWait("read", drop);
+            sender.sendAndWait("unread", drop);
+            sender.sendAndWait("unread", drop);
+            world.skipDays(28);
+
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("read/1", "unread/1", "unread/2");
+            assertThat(owner.read).map(it -> it.posting().followsGap()).containsExactly(false, true, false);
+        });
+    }
+
+    @Test
+    void strangersPayMoreUntilTheirRoomIsFullAndLeaveThatOfCorrespondentsAndOtherDrops() throws Exception {
+        tell(world -> {
+            Token token = world.token(1 << 20);
+            var owner = new Owner(world, token);
+            var friend = new Owner(world, token);
+            DropAddress drop = owner.address();
+            new Sender(world, owner).sendAndWait("hello", friend.address());
+            assertThat(friend.readAll()).containsExactly("hello/0");
+            assertThat(friend.read.getFirst().posting().replyTo()).isEqualTo(drop.revealText());
+            friend.ack(friend.read.getFirst());
+            friend = friend.onAnotherMachine();
+
+            var stranger = new Sender(world);
+            while (stranger.sendAndWait("flood", drop, 14_000, "").equals("stored"))
+                assertThat(stranger.sent).hasSizeLessThan(20);
+            assertThat(stranger.sent.getLast().outcome).isEqualTo("unknown peer_full");
+            Selection letters =
+                    Selection.of(List.of(DropFormat.PAID), List.of(drop.key().letters()));
+            GroupClient reader = world.client();
+            byte[] credential = new DropSecrets(owner.keys, drop.group())
+                    .credential(reader.network().address());
+            List<Found> held = reader.scan(letters.boxes().getFirst(), Optional.empty(), credential, ALL)
+                    .found();
+            assertThat(Postage.paid(held.get(15).entry())).isGreaterThanOrEqualTo(128);
+
+            assertThat(stranger.sendAndWait("elsewhere", friend.address())).isEqualTo("stored");
+            assertThat(new Sender(world, friend).sendAndWait("answer", drop)).isEqualTo("stored");
+            assertThat(owner.readAll()).endsWith("answer/0");
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.FREE)).isOne();
+            owner.ack(owner.read.get(10));
+            assertThat(stranger.sendAndWait("later", drop)).isEqualTo("stored");
+        });
+    }
+
+    @Test
+    void aCorrespondentPaysWhenOthersHaveFilledTheFreeRoom() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(1 << 20));
+            var friend = new Owner(world, world.token(1 << 20));
+            DropAddress drop = owner.address();
+            new Sender(world, owner).sendAndWait("hello", friend.address());
+            friend.readAll();
+            var sender = new Sender(world, friend);
+            sender.sendAndWait("s", drop, 300_000, "");
+
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1");
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isOne();
+        });
+    }
+
+    @Test
+    void aDropThatIsShutOrRevokedOrUnknownRefusesAndItsMailCanStillBeRead() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            var sender = new Sender(world);
+            sender.sendAndWait("s", drop);
+            var deleting = new Owner(world, owner.keys, world.token(QUOTA), false);
+            deleting.readAll();
+            deleting.store.setDropOpen(false);
+            world.sleep(5);
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("unknown not_found");
+            assertThat(new Sender(world).sendAndWait("t", drop)).isEqualTo("not_delivered not_found");
+
+            owner.onAnotherMachine().goAway();
+            assertThat(sender.sendAndWait("reopened", drop)).isEqualTo("stored");
+            assertThat(Revocation.publish(world.root, "tenant", world.client(), Duration.ofSeconds(30)))
+                    .isTrue();
+            assertThat(sender.sendAndWait("reopened", drop)).isEqualTo("unknown not_found");
+            DropAddress unknown = new DropSecrets(Seed.generate(world.random), drop.group()).address(drop.hosts());
+            assertThat(sender.sendAndWait("u", unknown)).isEqualTo("not_delivered not_found");
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/0", "reopened/0");
+        });
+    }
+
+    @Test
+    void anAddressOutlivesTwoOfItsHostsAndWithoutTwoHostsTheSenderIsTold() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            for (int seat = 0; seat < 2; seat++) {
+                world.replace(seat);
+                world.awaitAllServing();
+            }
+            var sender = new Sender(world);
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            world.replace(2);
+            world.sleep(700);
+            assertThat(sender.callers).isZero();
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            assertThat(new Sender(world).sendAndWait("t", drop)).isEqualTo("not_delivered mailbox_unavailable");
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/0", "s/1");
+
+            world.hosts.get(0).machine.kill();
+            world.hosts.get(1).machine.kill();
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("unknown mailbox_unavailable");
+        });
+    }
+
+    @Test
+    void aLetterWaitsForOneThatALiarHidesAndTheOwnerIsWarned() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            World.Host liar = restartAsLiar(world, Lie.FALSE_RECEIPT);
+            SimMachine witness = world.hosts.get(1).machine;
+            SimMachine third = world.hosts.get(2).machine;
+            var sender = new Sender(world);
+            Runnable rejoin = world.cut(witness, it -> it != sender.machine);
+            Runnable mend = world.cut(third, it -> it == sender.machine);
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            mend.run();
+            world.sleep(70);
+            liar.lies = List.of();
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+
+            Owner back = owner.onAnotherMachine();
+            assertThat(back.readAll()).isEmpty();
+            assertThat(back.drop.lacksLetter()).isTrue();
+            rejoin.run();
+            world.await("both letters", () -> back.read.size() == 2);
+            assertThat(back.readAll()).containsExactly("s/0", "s/1");
+            assertThat(back.drop.lacksLetter()).isFalse();
+        });
+    }
+
+    @Test
+    void aHostThatKeepsAnAcknowledgedLetterCannotHaveItShownAgain() throws Exception {
+        tell(world -> {
+            World.Host liar = restartAsLiar(world, Lie.FALSE_DELETION);
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            new Sender(world).sendAndWait("s", drop);
+            owner.readAll();
+            var _ = world.cut(liar.machine, it -> world.hosts.stream().anyMatch(host -> host.machine == it));
+            owner.ack(owner.read.getFirst());
+            world.sleep(5);
+
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
+            liar.machine.setWallClockError(Duration.ofDays(-45));
+            world.skipDays(45);
+            assertThat(liar.lettersIn(drop, DropFormat.PAID)).isOne();
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
+        });
+    }
+
+    @Test
+    void junkAndLettersBehindOneThatWasNeverStoredAreErasedUnshown() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var courier = new Courier(world.client().network(), drop, View.empty(drop.group()));
+            Seed keys = Seed.generate(world.random);
+            var letters = new ArrayList<Entry>();
+            Optional<Position> previous = Optional.empty();
+            for (int i = 0; i < 4; i++) {
+                EncryptionKey card = i < 3 ? courier.card() : new DecryptionKey(keys).publicKey();
+                Envelope sealed = new Letter(1, i, previous, false, Optional.empty(), List.of(new Message(new byte[1])))
+                        .seal(keys, drop.key(), card, Envelope.timeAfter(0, world.now()) + i);
+                previous = Optional.of(sealed.position());
+                letters.add(courier.stamp(sealed, Optional.empty(), Duration.ZERO));
+            }
+            assertThat(courier.post(letters.subList(1, 4), Duration.ofSeconds(30)))
+                    .containsOnly(Optional.empty());
+
+            world.sleep(400);
+            assertThat(owner.read).isEmpty();
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isZero();
+            assertThat(courier.post(letters.subList(0, 1), Duration.ofSeconds(30)))
+                    .containsOnly(Optional.of(Reason.TIMEOUT));
+        });
+    }
+
+    @Test
+    void aSenderSeesNeitherOtherLettersNorTheTenantAndHostsSeeNeitherAddress() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var friend = new Owner(world, world.token(QUOTA));
+            var seen = new StringBuilder();
+            world.observer = (_, request) -> seen.append(HexFormat.of().formatHex(request));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world, friend);
+            sender.sendAndWait("a secret", drop);
+            sender.sendAndWait("to itself", friend.address());
+            assertThat(sender.callers).isEqualTo(2);
+            for (byte[] secret :
+                    List.of(drop.owner().reveal(), friend.address().owner().reveal(), Bytes.ascii("a secret")))
+                assertThat(seen.indexOf(HexFormat.of().formatHex(secret))).isNegative();
+
+            GroupClient stranger = world.client();
+            byte[] overheard = new DropSecrets(owner.keys, drop.group()).credential(drop.owner());
+            for (byte[] credential : List.of(new byte[0], overheard))
+                assertThat(stranger.scan(drop.key().letters(), Optional.empty(), credential, ALL)
+                                .quorum()
+                                .whyNot()
+                                .reason())
+                        .isEqualTo(Refusal.Reason.NOT_ALLOWED);
+            assertThat(stranger.get(drop.key().card(), ALL)).isPresent();
+            assertThat(stranger.get(DropKey.registrationOf(drop.key().card()), ALL))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void anIdlePollIsOneShortRequestToEachHost() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, Seed.generate(world.random), world.token(QUOTA), false);
+            var sender = new Sender(world);
+            sender.sendAndWait("unacknowledged", owner.address());
+            world.sleep(900);
+            owner.poll();
+            assertThat(owner.readAll()).hasSize(1);
+            var lengths = new ArrayList<Integer>();
+            world.observer = (from, request) -> {
+                if (from == owner.machine) lengths.add(request.length);
+            };
+
+            owner.poll();
+            assertThat(owner.readAll()).hasSize(1);
+            assertThat(lengths).hasSize(3).allMatch(length -> length < 300);
+        });
+    }
+
+    private static World.Host restartAsLiar(World world, Lie lie) throws IOException {
+        World.Host liar = world.hosts.getFirst();
+        liar.machine.kill();
+        liar.lies = List.of(lie);
+        liar.start();
+        world.awaitAllServing();
+        return liar;
+    }
+
+    private static List<String> textsOf(Sender sender) {
+        return sender.sent.stream().map(it -> it.text).toList();
+    }
+
+    private static void tell(World.Story story) throws Exception {
+        World.run(Seeds.of(1), story);
+    }
+}

@@ -1,0 +1,134 @@
+package org.hollowmere.lab.drops;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.StoredMessage;
+import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.hosts.HostedDrop;
+import org.hollowmere.daemon.mail.hosts.HostedStorage;
+import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Signal;
+
+/** One run of a mailbox, with nothing but its keys and token, and a reader of its drop. */
+final class Owner {
+    /** Its text is the sender's label, a slash and its {@code seq}. */
+    record Read(long at, StoredMessage message) {
+        String text() {
+            return new String(message.data(), StandardCharsets.US_ASCII).trim();
+        }
+
+        StoredMessage.Posting posting() {
+            return Objects.requireNonNull(message.posting());
+        }
+    }
+
+    final SimMachine machine;
+    final Seed keys;
+    final List<Read> read = new ArrayList<>();
+    /** Those whose ack has been answered. */
+    final List<Read> acknowledged = new ArrayList<>();
+
+    final MailStore store;
+    final MailStore.Pass pass;
+    final HostedDrop drop;
+
+    private final World world;
+    private final Token token;
+    final Deque<Read> toAcknowledge = new ArrayDeque<>();
+    private final Signal news = Signal.raised();
+    private boolean isOpen;
+
+    Owner(World world, Token token) {
+        this(world, Seed.generate(world.random), token, true);
+    }
+
+    Owner(World world, Seed keys, Token token, boolean follows) {
+        this.world = world;
+        this.keys = keys;
+        this.token = token;
+        machine = world.newMachine();
+        SimProcess process = machine.launch();
+        var storage = new HostedStorage(world.join(process), () -> {}, keys, token, new AtomicLong(1 << 20), _ -> {});
+        drop = storage.drop().orElseThrow();
+        store = new MailStore(storage);
+        pass = store.newPass();
+        World.spawn(process, () -> {
+            if (follows) pass.follow(news::raise);
+            while (true) work();
+        });
+    }
+
+    DropAddress address() throws IOException {
+        world.await("the drop to open", () -> isOpen);
+        return drop.address();
+    }
+
+    /** Returns its address. */
+    DropAddress goAway() throws IOException {
+        DropAddress address = address();
+        machine.kill();
+        return address;
+    }
+
+    Owner onAnotherMachine() {
+        machine.kill();
+        return new Owner(world, keys, world.token(token.quotaBytes()), true);
+    }
+
+    List<String> texts() {
+        return read.stream().map(Read::text).toList();
+    }
+
+    /** All that it has been shown after a good while. */
+    List<String> readAll() throws IOException {
+        world.sleep(150);
+        return texts();
+    }
+
+    void poll() {
+        pass.poll();
+        news.raise();
+    }
+
+    void beginAck(Read upTo) {
+        toAcknowledge.add(upTo);
+        news.raise();
+    }
+
+    void ack(Read upTo) throws IOException {
+        beginAck(upTo);
+        world.await("an ack", toAcknowledge::isEmpty);
+    }
+
+    private void work() throws IOException {
+        Futures.await(news, Duration.ofHours(1));
+        try {
+            store.setDropOpen(true);
+            isOpen = true;
+            for (var shown = pass.readDrop(); !shown.isEmpty(); shown = pass.readDrop())
+                shown.forEach(it -> read.add(new Read(world.now(), it.message())));
+            List<Read> batch = List.copyOf(toAcknowledge);
+            var acks = new LinkedHashMap<String, Long>();
+            batch.forEach(it -> acks.merge(it.message.stream(), it.message.seq(), Math::max));
+            store.remove(acks, Long.MAX_VALUE, world.now());
+            batch.forEach(_ -> acknowledged.add(toAcknowledge.remove()));
+        } catch (StorageFailure _) {
+            world.sleep(1);
+            news.raise();
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package org.hollowmere.lab.drops;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.hosts.MailFormat;
+import org.hollowmere.daemon.mail.hosts.MailPolicy;
+import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.lab.faults.LyingHost;
+import org.hollowmere.lab.history.Scratch;
+import org.hollowmere.lab.newsroom.machine.Scheduler;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.newsroom.machine.SimNetwork;
+import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.lab.scenario.SeededRandom;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
+
+/** Three real mail hosts on simulated machines, in virtual time. A message takes 300 to 600 ms each way. */
+final class World {
+    static {
+        System.setProperty("org.slf4j.simpleLogger.log.store", "off");
+    }
+
+    @FunctionalInterface
+    interface Story {
+        void tell(World world) throws Exception;
+    }
+
+    @FunctionalInterface
+    interface Work {
+        void run() throws Exception;
+    }
+
+    final class Host {
+        final SimMachine machine = newMachine();
+        final SeatKey key;
+        List<LyingHost.Lie> lies = List.of();
+        private @Nullable StoreHost running;
+
+        Host(SeatKey key) {
+            this.key = key;
+        }
+
+        void start() {
+            start(Importer.Migration.NONE);
+        }
+
+        boolean serves() {
+            return running != null && machine.isRunning() && running.standing().state() == Standing.State.SERVING;
+        }
+
+        long lettersIn(DropAddress drop, int kind) throws IOException {
+            Selection letters = Selection.of(List.of(kind), List.of(drop.key().letters()));
+            return Objects.requireNonNull(running)
+                    .read(it -> it.list(letters, 0, Integer.MAX_VALUE).size());
+        }
+
+        private void start(Importer.Migration migration) {
+            if (machine.isRunning()) return;
+            running = null;
+            SimProcess process = machine.launch();
+            spawn(process, () -> {
+                var policy = new MailPolicy(key.view().group(), 1L << 30);
+                var host = new StoreHost(machine.disk().folder(), key, policy, 1L << 30, migration);
+                RpcTransport transport = network.join(process, key.address());
+                network.listen(
+                        process,
+                        key.address(),
+                        lies.isEmpty() ? host : new LyingHost(host, key, policy, () -> lies, process.random(), 1));
+                policy.onOnline(transport);
+                host.start(transport);
+                running = host;
+            });
+        }
+    }
+
+    final RandomGenerator random;
+    final Scheduler scheduler;
+    final SimNetwork network;
+    final Seed root;
+    /** By their seats. */
+    final List<Host> hosts = new ArrayList<>();
+
+    SimNetwork.Observer observer = (_, _) -> {};
+
+    private final SeededRandom seeds;
+    private final Path folder;
+    private final List<SimMachine> machines = new ArrayList<>();
+
+    private World(long seed, Path folder) {
+        this.folder = folder;
+        seeds = new SeededRandom(seed);
+        random = seeds.stream("world");
+        scheduler = new Scheduler(seeds.stream("scheduler"));
+        network = new SimNetwork(
+                scheduler,
+                new SimNetwork.Line(Duration.ofMillis(300), 1_000_000),
+                seeds.stream("network"),
+                (from, request) -> observer.onRequest(from, request));
+        root = Seed.generate(random);
+    }
+
+    static void run(long seed, Story story) throws Exception {
+        try (var scratch = Scratch.inMemory()) {
+            var world = new World(seed, scratch.resolve("run"));
+            spawn(world.newMachine().launch(), () -> {
+                try {
+                    for (SeatKey key : SeatKey.found(MailPolicy.PURPOSE, world.root, Seating.SEATS))
+                        world.hosts.add(world.new Host(key));
+                    world.hosts.forEach(host -> host.start(Importer::found));
+                    world.awaitAllServing();
+                    story.tell(world);
+                } finally {
+                    world.machines.stream().skip(1).forEach(SimMachine::kill);
+                }
+            });
+            List<Throwable> thrown = world.scheduler.run();
+            if (!thrown.isEmpty())
+                throw new AssertionError("seed " + seed + ": " + thrown.getFirst(), thrown.getFirst());
+        }
+    }
+
+    static void spawn(SimProcess process, Work work) {
+        process.start(() -> {
+            try {
+                work.run();
+            } catch (Exception e) {
+                if (process.isAlive()) throw new IllegalStateException(e);
+            }
+        });
+    }
+
+    SimMachine newMachine() {
+        String name = "machine-" + machines.size();
+        machines.add(new SimMachine(
+                scheduler,
+                name,
+                folder.resolve(name),
+                new SplittableRandom(seeds.stream(name).nextLong())));
+        return machines.getLast();
+    }
+
+    RpcTransport join(SimProcess process) {
+        return network.join(process, new Address(Bytes.random(random, Address.SIZE)));
+    }
+
+    /** A client that a story uses itself. */
+    GroupClient client() {
+        return new GroupClient(
+                join(newMachine().launch()), new MailFormat(seatings().group()), seatings(), List.of());
+    }
+
+    Token token(long quotaBytes) {
+        return Token.issue(root, seatings(), "tenant", quotaBytes);
+    }
+
+    void replace(int seat) {
+        hosts.get(seat).machine.kill();
+        hosts.set(seat, new Host(SeatKey.replacing(MailPolicy.PURPOSE, root, seatings(), seat, false)));
+        hosts.get(seat).start();
+    }
+
+    /** Until the result is run. */
+    Runnable cut(SimMachine one, Predicate<SimMachine> others) {
+        return network.partition((from, to) -> (from == one && others.test(to)) || (to == one && others.test(from)));
+    }
+
+    long now() {
+        return SimMachine.trueTime(scheduler);
+    }
+
+    void skipDays(int days) throws IOException {
+        scheduler.skip(Duration.ofDays(days));
+        sleep(120);
+    }
+
+    void sleep(double seconds) throws IOException {
+        Futures.sleep(Duration.ofMillis((long) (1000 * seconds)));
+    }
+
+    void awaitAllServing() throws IOException {
+        await("all hosts to serve", () -> hosts.stream().allMatch(Host::serves));
+    }
+
+    /** Returns the milliseconds that it took. */
+    long await(String what, BooleanSupplier condition) throws IOException {
+        long began = now();
+        for (; !condition.getAsBoolean(); sleep(now() - began < 5000 ? 0.05 : 1)) {
+            if (now() - began > Duration.ofMinutes(12).toMillis())
+                throw new AssertionError("waited in vain for " + what);
+        }
+        return now() - began;
+    }
+
+    private View seatings() {
+        return hosts.stream().map(host -> host.key.view()).reduce(View::merge).orElseThrow();
+    }
+}
