@@ -11,6 +11,7 @@ import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.FloorCommand;
 import org.hollowmere.lab.sim.SimCommand;
 import org.hollowmere.lab.trace.WhyCommand;
+import org.hollowmere.lab.transfer.DropsCommand;
 import org.hollowmere.lab.transfer.TransfersCommand;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine;
@@ -30,6 +31,7 @@ public final class Lab {
             description = "Tools for scenarios and their histories.",
             subcommands = {
                 BusyCommand.class,
+                DropsCommand.class,
                 TransfersCommand.class,
                 FloorCommand.class,
                 NewsroomSearch.class,
