@@ -263,6 +263,14 @@ public final class Mailbox implements Destination.Listener {
                 .filter(_ -> isCongested);
     }
 
+    Optional<String> dropWarning() {
+        HostedDrop drop = jobs.store() == null || cursor == null ? null : drop();
+        if (drop == null || !drop.lacksLetter()) return Optional.empty();
+        return Optional.of("The mailbox " + plan.name()
+                + " has mail in its drop that waits for an earlier message, which no host that answers has shown."
+                + " Tell the hosts' operator if this lasts.");
+    }
+
     boolean hasBeenAnswered() {
         return hasBeenAnswered;
     }

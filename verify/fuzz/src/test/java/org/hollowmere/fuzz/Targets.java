@@ -19,6 +19,7 @@ import org.hollowmere.daemon.ApiTarget;
 import org.hollowmere.daemon.bytes.AddressTarget;
 import org.hollowmere.daemon.bytes.ByteStreamTarget;
 import org.hollowmere.daemon.mail.box.MailRecordTarget;
+import org.hollowmere.daemon.mail.drop.DropTarget;
 import org.hollowmere.daemon.sam.SamTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
 import org.hollowmere.newsroom.NewsroomTarget;
@@ -44,6 +45,7 @@ enum Targets {
     LINK(LinkTarget::new),
     LINK_SEQUENCES(LinkSequenceTarget::new),
     MAIL_RECORDS(MailRecordTarget::new),
+    DROPS(DropTarget::new),
     NETWORK(NetworkTarget::new),
     NEWSROOM(NewsroomTarget::new),
     PLACES(PlaceTarget::new),

@@ -103,11 +103,11 @@ final class DropPolicy {
                     holdings.bytesOf(account(grant, letter.kind())));
             if (isOwners)
                 return used / 2 < grant.quotaBytes() + Entry.MAX_BYTES ? Optional.empty() : refuse(Reason.QUOTA);
-            // Strangers are the first to be refused, when the host fills or their acknowledged letters' erasures pile
-            // up.
+            // Strangers are refused first, as the host fills, or as keys and erasures pile up.
             int quarters = isFree ? 4 : 3;
-            long upkeep = holdings.bytesOf(account(grant, DropFormat.ERASURE));
-            if (used >= grant.quotaBytes() || upkeep > MailPolicy.upkeepBytes(grant) / 5 * quarters)
+            long upkeep = holdings.bytesOf(account(grant, DropFormat.ERASURE))
+                    + holdings.bytesOf(MailFormat.account(grant.tenant(), false));
+            if (used >= grant.quotaBytes() || upkeep > MailPolicy.upkeepBytes(grant) / 5 * (isFree ? 4 : 2))
                 return refuse(Reason.QUOTA);
             if (!MailPolicy.fits(
                     letter, holdings, Math.min(hostQuota, holdings.bytes() + holdings.freeDisk()) / 4 * quarters))
