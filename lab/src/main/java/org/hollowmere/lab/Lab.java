@@ -13,6 +13,7 @@ import org.hollowmere.lab.sim.SimCommand;
 import org.hollowmere.lab.trace.WhyCommand;
 import org.hollowmere.lab.transfer.DropsCommand;
 import org.hollowmere.lab.transfer.TransfersCommand;
+import org.hollowmere.lab.transfer.WakesCommand;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -33,6 +34,7 @@ public final class Lab {
                 BusyCommand.class,
                 DropsCommand.class,
                 TransfersCommand.class,
+                WakesCommand.class,
                 FloorCommand.class,
                 NewsroomSearch.class,
                 MergeCommand.class,
