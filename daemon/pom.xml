@@ -12,6 +12,7 @@
   <properties>
     <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
     <unit.forks>0.125C</unit.forks>
+    <jline.version>4.6.0</jline.version>
   </properties>
 
   <dependencies>
@@ -44,6 +45,17 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
+    </dependency>
+    <dependency>
+      <groupId>org.jline</groupId>
+      <artifactId>jline-reader</artifactId>
+      <version>${jline.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.jline</groupId>
+      <artifactId>jline-terminal-ffm</artifactId>
+      <version>${jline.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>

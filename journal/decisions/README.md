@@ -10,6 +10,7 @@ Written by `scripts/journal-index`.
 - [Capacity counts for more only where a liar gains no end](capacity-weights.md)
 - [Cell sizes](cell-sizes.md)
 - [Lines that change](changing-lines.md)
+- [A messenger on drops](chat.md)
 - [`./check` runs named steps](check-in-steps.md)
 - [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
 - [Congestion control above the links](congestion-control.md)

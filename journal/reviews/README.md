@@ -11,6 +11,7 @@ Written by `scripts/journal-index`.
 - [The daemon's tests that changed after `557cbaf4`](changed-tests-daemon.md)
 - [Tests that changed with the safer defaults](changed-tests-defaults.md)
 - [The desk's changed tests, checked by a second reader](changed-tests-desk.md)
+- [Tests that changed with drops](changed-tests-drops.md)
 - [Tests that changed with colleagues' erasures, and with writing to one host](changed-tests-erasure-and-one-host.md)
 - [Tests changed with the cures for hosted mailboxes](changed-tests-hosted-mail.md)
 - [Changed tests of hosts and sources, checked by someone else](changed-tests-hosts.md)

@@ -89,6 +89,18 @@ public final class Client implements Closeable {
         return openMailboxWith("name", name);
     }
 
+    /**
+     * Opens a mailbox with hosts that is reached only through its drop, so that senders cannot see when it is online, and
+     * returns the drop. Only a mailbox that is new to the router needs the token.
+     */
+    public String openDrop(String name, @Nullable String token) throws IOException {
+        if (token == null) openMailboxWith("name", name, "publish", false);
+        else openMailboxWith("name", name, "publish", false, "hosts", token);
+        String opened = drop;
+        if (opened == null) throw new Refusal("bad_request", "A mailbox with one copy has no drop. Give it a token.");
+        return opened;
+    }
+
     /** The address at which this connection's mailbox takes mail while its router is off. Null unless it has hosts. */
     public @Nullable String drop() {
         return drop;
@@ -143,7 +155,14 @@ public final class Client implements Closeable {
 
     /** The drop of a message's sender, proven to be theirs. Null if they have none, or did not write to our drop. */
     public @Nullable String replyTo(Event.Message message) {
-        return inbox.replyTo(message);
+        EventDetails details = inbox.detailsOf(message);
+        return details == null ? null : details.replyTo();
+    }
+
+    /** Whether earlier messages of its stream are missing, as when they have expired unread in our drop. */
+    public boolean followsGap(Event.Message message) {
+        EventDetails details = inbox.detailsOf(message);
+        return details != null && details.gap();
     }
 
     /** Has a sleeping router call the network now, which shows that its user is there. Other routers do nothing. */

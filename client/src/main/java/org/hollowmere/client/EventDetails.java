@@ -8,12 +8,14 @@ record EventDetails(
         long deadline,
         String as,
         @Nullable Instant until,
-        @Nullable String replyTo) {
+        @Nullable String replyTo,
+        boolean gap) {
     static EventDetails of(Fields line) {
         return new EventDetails(
                 line.all().get("deadline") instanceof Long deadline ? deadline : Long.MAX_VALUE,
                 line.all().get("as") instanceof String as ? as : "acknowledged",
                 line.all().get("until") instanceof Long until ? Instant.ofEpochMilli(until) : null,
-                line.all().get("reply_to") instanceof String drop ? drop : null);
+                line.all().get("reply_to") instanceof String drop ? drop : null,
+                line.flag("gap"));
     }
 }

@@ -25,8 +25,8 @@ final class IncomingLines {
     private final Map<String, Long> droppedFrom = new HashMap<>();
     /** For each open stream that has had a receipt, the last one. */
     private final Map<String, EventDetails> receipts = new HashMap<>();
-    /** For as long as the application holds the message. */
-    private final Map<Event.Message, String> sendersDrops = new WeakHashMap<>();
+    /** Of those that have any worth asking for, while the application holds the message. */
+    private final Map<Event.Message, EventDetails> messages = new WeakHashMap<>();
 
     private long unreadBytes;
     private long nextId;
@@ -82,8 +82,8 @@ final class IncomingLines {
         return receipts.get(stream);
     }
 
-    synchronized @Nullable String replyTo(Event.Message message) {
-        return sendersDrops.get(message);
+    synchronized @Nullable EventDetails detailsOf(Event.Message message) {
+        return messages.get(message);
     }
 
     void end(IOException cause) {
@@ -108,7 +108,7 @@ final class IncomingLines {
             receipts.remove(closed.stream());
         }
         if (!(unread.event instanceof Event.Message message)) return true;
-        if (unread.details.replyTo() != null) sendersDrops.put(message, unread.details.replyTo());
+        if (unread.details.replyTo() != null || unread.details.gap()) messages.put(message, unread.details);
         if (System.currentTimeMillis() >= unread.details.deadline())
             droppedFrom.putIfAbsent(message.stream(), message.seq());
         return !droppedFrom.containsKey(message.stream());

@@ -57,6 +57,23 @@ class ClientTest {
     }
 
     @Test
+    void tellsWhatADropAddsToItsEvents() throws IOException {
+        say(
+                "{'event':'delivered','stream':'a','seq':0,'as':'stored','until':86400000}",
+                "{'event':'message','stream':'b','from':'x','seq':4,'data':'','reply_to':'there','gap':true}",
+                "{'event':'message','stream':'b','from':'x','seq':5,'data':''}");
+        client.next();
+        var first = (Event.Message) client.next();
+        var second = (Event.Message) client.next();
+
+        assertThat(client.storedUntil("a")).isEqualTo("1970-01-02T00:00:00Z");
+        assertThat(client.replyTo(first)).isEqualTo("there");
+        assertThat(client.followsGap(first)).isTrue();
+        assertThat(client.replyTo(second)).isNull();
+        assertThat(client.followsGap(second)).isFalse();
+    }
+
+    @Test
     void deliversTheLastEventsBeforeItReportsTheDisconnect() throws IOException {
         var unanswered = client.request("status");
         say("{'event':'invented_later'}", "{'event':'delivered','stream':'a','seq':3}");

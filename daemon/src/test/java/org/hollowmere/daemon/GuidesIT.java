@@ -44,6 +44,17 @@ class GuidesIT {
         assertThat(follow("write-an-application.md")).contains("They have it.", "They say: IS ANYONE THERE?");
     }
 
+    @Test
+    void chat() throws Exception {
+        assertThat(follow("chat.md"))
+                .containsSubsequence(
+                        "Stored for ben",
+                        "stranger-1: Are you free on Thursday?",
+                        "The agenda",
+                        "ben: Yes.",
+                        "Received by ben");
+    }
+
     /** Only the step that makes the list, with a folder standing in for each server. */
     @Test
     void aNewNetworksListNamesEveryServer() throws Exception {
@@ -70,6 +81,9 @@ class GuidesIT {
                 assertThat(bash("curl " + demo.awaitLine("as the journalist").replaceAll(".*http", "http")))
                         .contains("desk is locked");
                 assertThat(bash(demo.awaitLine("'Hello'"))).contains("Delivered");
+                assertThat(bash(demo.awaitLine("/8 ben") + " 'Lunch?'")).contains("Stored for ben");
+                assertThat(bash(demo.awaitLine("/7 ada") + " --count 1 < /dev/null"))
+                        .contains("ada: Lunch?");
                 assertThat(bash("curl " + demo.awaitLine("console").replaceAll(".*http", "http")))
                         .contains("Your router");
             } finally {

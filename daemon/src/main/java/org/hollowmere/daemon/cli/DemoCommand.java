@@ -13,6 +13,7 @@ import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -50,10 +51,11 @@ final class DemoCommand implements Callable<Integer> {
                     DemoTour.plan(network.routers().getLast(), network.routers().get(size - 2));
             var demoNewsroom = new TestnetNewsroom(network);
             if (!once) demoNewsroom.plan();
+            DemoChat chat = once ? null : DemoChat.plan(network);
             network.up(router -> once ? List.of() : tour.optionsFor(router), ready -> {
                 if (ready % 5 == 0 || ready == size) say(ready + " of " + size + " have joined");
             });
-            converse(tour, demoNewsroom);
+            converse(tour, demoNewsroom, chat);
         } catch (IOException e) {
             return fail(Problem.cannot("finish the demonstration", e, "The routers' logs have been kept."));
         } catch (Problem e) {
@@ -62,7 +64,9 @@ final class DemoCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void converse(DemoTour tour, TestnetNewsroom demoNewsroom) throws IOException, Problem {
+    /** Without a chat it ends after the receipt. */
+    private void converse(DemoTour tour, TestnetNewsroom demoNewsroom, @Nullable DemoChat chat)
+            throws IOException, Problem {
         LocalRouter newsroom = tour.newsroom();
         LocalRouter home = tour.home();
         try (Client journalist = Client.connect(newsroom.data());
@@ -81,9 +85,9 @@ final class DemoCommand implements Callable<Integer> {
             }
             say("Receipt: delivered in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentAt)
                     + " ms, through three relays of the source's choosing and three of the journalist's");
-            if (once) return;
+            if (chat == null) return;
             try (Client publisher = Client.connect(newsroom.data())) {
-                System.out.print(tour.open(publisher, address, demoNewsroom));
+                System.out.print(tour.open(publisher, address, demoNewsroom, chat));
                 reader.join();
             }
         } catch (InterruptedException _) {

@@ -20,7 +20,7 @@ import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.node.problem.Problem;
 
-/** What the demonstration leaves running for its user to try: a newsroom, a site and the console. */
+/** What the demonstration leaves running for its user to try: a newsroom, a site, a chat and the console. */
 record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int consolePort) {
     private static final String SITE = """
             <!doctype html><title>The Hollowmere Courier</title>
@@ -40,7 +40,8 @@ record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int conso
     }
 
     /** The site is up for as long as {@code publisher}, a connection to the newsroom's router, is open. */
-    String open(Client publisher, String journalist, TestnetNewsroom demoNewsroom) throws IOException, Problem {
+    String open(Client publisher, String journalist, TestnetNewsroom demoNewsroom, DemoChat chat)
+            throws IOException, Problem {
         demoNewsroom.open();
         HttpServer server = HttpServer.create(new InetSocketAddress(LocalPorts.LOOPBACK, 0), 0, "/", DemoTour::serve);
         server.start();
@@ -62,7 +63,7 @@ record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int conso
                     curl --socks5-hostname 127.0.0.1:%4$d http://%6$s/
                   Send them a message, which will show here
                     %1$s send --data %2$s %3$s 'Hello'
-                  Watch your router's console, at http://127.0.0.1:%5$d/
+                %10$s  Watch your router's console, at http://127.0.0.1:%5$d/
                 Ctrl-C here stops everything.
                 """.formatted(
                         LocalRouter.launcher(),
@@ -77,7 +78,8 @@ record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int conso
                         show(new DeskPages(
                                 passphrase -> JournalistStore.unlock(demoNewsroom.desk(), passphrase),
                                 Duration.ofSeconds(DeskPages.DEFAULT_IDLE_SECONDS))),
-                        TestnetNewsroom.PASSPHRASE);
+                        TestnetNewsroom.PASSPHRASE,
+                        chat.open());
     }
 
     private static String show(LocalSite.Pages pages) throws Problem {

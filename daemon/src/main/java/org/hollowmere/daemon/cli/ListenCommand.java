@@ -114,7 +114,7 @@ final class ListenCommand extends ClientCommand {
         }
     }
 
-    private static String token(Path file) throws Problem {
+    static String token(Path file) throws Problem {
         String hint = "Give --hosts the file that `hollowmere mail-hosts token` wrote.";
         try (var in = Files.newInputStream(file)) {
             return Token.parse(new String(in.readNBytes(LONGEST_TOKEN_FILE), StandardCharsets.ISO_8859_1))

@@ -34,6 +34,7 @@ public final class Main {
             DemoCommand.class,
             TipCommand.class,
             DeskCommand.class,
+            ChatCommand.class,
             NewsroomCommand.class,
             MailHostsCommand.class,
             RouterCommand.class,

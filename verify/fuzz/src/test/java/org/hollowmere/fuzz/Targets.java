@@ -18,6 +18,7 @@ import org.hollowmere.core.tunnel.relay.FrameTarget;
 import org.hollowmere.daemon.ApiTarget;
 import org.hollowmere.daemon.bytes.AddressTarget;
 import org.hollowmere.daemon.bytes.ByteStreamTarget;
+import org.hollowmere.daemon.chat.ChatTarget;
 import org.hollowmere.daemon.mail.box.MailRecordTarget;
 import org.hollowmere.daemon.mail.drop.DropTarget;
 import org.hollowmere.daemon.sam.SamTarget;
@@ -39,6 +40,7 @@ enum Targets {
     BUILDS(BuildTarget::new),
     BYTE_STREAMS(ByteStreamTarget::new),
     CARDS(RouterInfoTarget::new),
+    CHAT(ChatTarget::new),
     FRAMES(FrameTarget::new),
     GARLIC(GarlicTarget::new),
     LETTER_COST(LetterCostTarget::new),

@@ -1,0 +1,129 @@
+package org.hollowmere.daemon.chat;
+
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.text.Normalizer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.hollowmere.store.sql.Database;
+
+/** People and groups, by names that only their owner gives. Nobody can choose the name under which they are shown. */
+record AddressBook(Database database) {
+    private static final String STRANGER = "stranger-";
+    private static final Pattern NAME = Pattern.compile("#?[\\p{L}\\p{Nd}][\\p{L}\\p{M}\\p{Nd}._-]{0,31}");
+    private static final String SELECT =
+            "SELECT id, key, coalesce(name, '" + STRANGER + "' || id) AS shown, card, blocked FROM contact ";
+
+    static String normalise(String name) {
+        return Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    }
+
+    /** Of a name that is normalised. */
+    static boolean isValid(String name, boolean ofGroup) {
+        return NAME.matcher(name).matches()
+                && name.startsWith("#") == ofGroup
+                && !name.startsWith(STRANGER)
+                && !name.equals("you");
+    }
+
+    Optional<Card> ownCard() throws IOException {
+        return database.first("SELECT card, address FROM owner", row -> new Card(row.getString(1), row.getString(2)));
+    }
+
+    void setOwnCard(Card card) throws IOException {
+        database.update("REPLACE INTO owner (rowid, card, address) VALUES (1, ?, ?)", card.drop(), card.address());
+    }
+
+    List<Contact> all() throws IOException {
+        return database.query(SELECT + "ORDER BY shown", AddressBook::read);
+    }
+
+    Contact get(long id) throws IOException {
+        return database.first(SELECT + "WHERE id = ?", AddressBook::read, id)
+                .orElseThrow(() -> new Database.Damaged("a contact is missing"));
+    }
+
+    Optional<Contact> named(String name) throws IOException {
+        return database.first(SELECT + "WHERE shown = ?", AddressBook::read, normalise(name));
+    }
+
+    Optional<Contact> withKey(String key) throws IOException {
+        return database.first(SELECT + "WHERE key = ?", AddressBook::read, key);
+    }
+
+    /** Adds it without a name, unless it is known. */
+    Contact meet(String key) throws IOException {
+        if (withKey(key).isEmpty()) database.update("INSERT INTO contact (key) VALUES (?)", key);
+        return withKey(key).orElseThrow();
+    }
+
+    void add(String name, Card card) throws IOException {
+        database.transaction(() -> setCard(rename(meet(card.address()), name), card));
+    }
+
+    /** Under the wanted name, or with a number after it if that is taken. */
+    Contact addGroup(String key, String wanted) throws IOException {
+        String name = wanted;
+        for (int number = 2; named(name).isPresent(); number++) name = wanted + "-" + number;
+        return rename(meet(key), name);
+    }
+
+    Contact rename(Contact contact, String name) throws IOException {
+        database.update("UPDATE contact SET name = ? WHERE id = ?", name, contact.id());
+        return get(contact.id());
+    }
+
+    void setCard(Contact person, Card card) throws IOException {
+        database.update("UPDATE contact SET card = ? WHERE id = ?", card.drop(), person.id());
+    }
+
+    void setBlocked(Contact contact, boolean blocked) throws IOException {
+        database.update("UPDATE contact SET blocked = ? WHERE id = ?", blocked, contact.id());
+    }
+
+    /** The others. A group that we are no longer in has none. */
+    List<Contact> members(Contact group) throws IOException {
+        return database.query(
+                SELECT + "WHERE id IN (SELECT person FROM member WHERE of_group = ?) ORDER BY shown",
+                AddressBook::read,
+                group.id());
+    }
+
+    boolean isMember(Contact group, Contact person) throws IOException {
+        return database.number("SELECT 1 FROM member WHERE of_group = ? AND person = ?", group.id(), person.id()) == 1;
+    }
+
+    void setMembers(Contact group, Collection<Contact> people) throws IOException {
+        database.update("DELETE FROM member WHERE of_group = ?", group.id());
+        for (Contact person : people)
+            database.update("INSERT OR IGNORE INTO member VALUES (?, ?)", group.id(), person.id());
+    }
+
+    void removeMember(Contact group, Contact person) throws IOException {
+        database.update("DELETE FROM member WHERE of_group = ? AND person = ?", group.id(), person.id());
+    }
+
+    /** Someone who is in a group, or has written to one, stays as a stranger. */
+    void forget(Contact contact) throws IOException {
+        database.update("UPDATE contact SET name = NULL WHERE id = ?", contact.id());
+        database.update(
+                "DELETE FROM contact WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM member WHERE person = ?1)"
+                        + " AND NOT EXISTS (SELECT 1 FROM message WHERE sender = ?1)"
+                        + " AND NOT EXISTS (SELECT 1 FROM delivery WHERE person = ?1)",
+                contact.id());
+    }
+
+    private static Contact read(ResultSet row) throws SQLException {
+        String drop = row.getString(4);
+        return new Contact(
+                row.getLong(1),
+                row.getString(2),
+                row.getString(3),
+                drop == null ? null : new Card(drop, row.getString(2)),
+                row.getBoolean(5));
+    }
+}

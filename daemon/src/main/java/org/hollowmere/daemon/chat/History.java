@@ -1,0 +1,150 @@
+package org.hollowmere.daemon.chat;
+
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.store.sql.Database;
+
+/** The messages that were written or received here, with their files. */
+record History(Database database, InstantSource clock) {
+    /** The sender of our own messages. */
+    static final long SELF = 0;
+
+    private static final String SELECT =
+            "SELECT id, contact, sender, post, kind, group_key, text, parts, time, whole, follows_gap FROM message ";
+
+    /**
+     * @param contact the person or group under which it is filed
+     * @param time when it was written here, or arrived here
+     */
+    record Message(
+            long id,
+            long contact,
+            long sender,
+            String post,
+            Post.Kind kind,
+            String group,
+            String text,
+            int parts,
+            Instant time,
+            boolean whole,
+            boolean followsGap) {}
+
+    Optional<Message> get(long id) throws IOException {
+        return database.first(SELECT + "WHERE id = ?", History::read, id);
+    }
+
+    Optional<Message> find(long sender, String post) throws IOException {
+        return database.first(SELECT + "WHERE sender = ? AND post = ?", History::read, sender, post);
+    }
+
+    /** The oldest first. */
+    List<Message> last(Contact contact, long count) throws IOException {
+        return database.query(SELECT + "WHERE contact = ? ORDER BY id DESC LIMIT ?", History::read, contact.id(), count)
+                .reversed();
+    }
+
+    List<Message> unread(int limit) throws IOException {
+        return database.query(SELECT + "WHERE unread ORDER BY id LIMIT ?", History::read, limit);
+    }
+
+    void markReadThrough(Message message) throws IOException {
+        database.update("UPDATE message SET unread = 0 WHERE unread AND id <= ?", message.id);
+    }
+
+    String lastPostFrom(Contact person) throws IOException {
+        return database.first(
+                        "SELECT post FROM message WHERE sender = ? AND whole ORDER BY id DESC LIMIT 1",
+                        row -> row.getString(1),
+                        person.id())
+                .orElse("");
+    }
+
+    /** A part that is here already changes nothing. */
+    Message add(Contact contact, long sender, Post post) throws IOException {
+        if (find(sender, post.id()).isEmpty()) {
+            database.update(
+                    "INSERT INTO message (contact, sender, post, kind, group_key, text, parts, time)"
+                            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+                    contact.id(),
+                    sender,
+                    post.id(),
+                    post.kind().ordinal(),
+                    post.group(),
+                    post.text(),
+                    post.parts(),
+                    clock.millis());
+        }
+        Message message = find(sender, post.id()).orElseThrow();
+        if (message.whole || post.parts() != message.parts) return message;
+        database.update("INSERT OR IGNORE INTO part VALUES (?, ?, ?)", message.id, post.part(), post.data());
+        if (partsOf(message) == message.parts)
+            database.update("UPDATE message SET whole = 1, unread = ? WHERE id = ?", sender != SELF, message.id);
+        return message;
+    }
+
+    void markGapBefore(Contact sender, Post post) throws IOException {
+        database.update(
+                "UPDATE message SET follows_gap = 1, unread = 1 WHERE sender = ? AND post = ?", sender.id(), post.id());
+    }
+
+    long partsOf(Message message) throws IOException {
+        return database.number("SELECT count(*) FROM part WHERE message = ?", message.id);
+    }
+
+    long sizeOf(Message message) throws IOException {
+        return database.number("SELECT sum(length(data)) FROM part WHERE message = ?", message.id);
+    }
+
+    byte[] part(Message message, int number) throws IOException {
+        return database.first(
+                        "SELECT data FROM part WHERE message = ? AND number = ?",
+                        row -> row.getBytes(1),
+                        message.id,
+                        number)
+                .orElseThrow(() -> new Database.Damaged("a part of a message is missing"));
+    }
+
+    /** What a member wrote to a group before the founder's word of that member came. */
+    void moveTo(Contact group, Contact member) throws IOException {
+        database.update(
+                "UPDATE message SET contact = ? WHERE contact = ? AND group_key = ?",
+                group.id(),
+                member.id(),
+                group.key());
+    }
+
+    void erase(Message message) throws IOException {
+        eraseWhere("id", message.id);
+    }
+
+    void eraseAll(Contact contact) throws IOException {
+        eraseWhere("contact", contact.id());
+    }
+
+    private void eraseWhere(String column, long value) throws IOException {
+        String chosen = "FROM message WHERE " + column + " = ?";
+        database.update("DELETE FROM part WHERE message IN (SELECT id " + chosen + ")", value);
+        database.update("DELETE FROM delivery WHERE message IN (SELECT id " + chosen + ")", value);
+        database.update("DELETE " + chosen, value);
+    }
+
+    private static Message read(ResultSet row) throws SQLException {
+        return new Message(
+                row.getLong(1),
+                row.getLong(2),
+                row.getLong(3),
+                row.getString(4),
+                Post.Kind.values()[row.getInt(5)],
+                row.getString(6),
+                row.getString(7),
+                row.getInt(8),
+                Instant.ofEpochMilli(row.getLong(9)),
+                row.getBoolean(10),
+                row.getBoolean(11));
+    }
+}

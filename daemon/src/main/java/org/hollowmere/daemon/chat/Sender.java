@@ -1,0 +1,162 @@
+package org.hollowmere.daemon.chat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Refusal;
+import org.hollowmere.node.problem.Problem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Empties the outbox through one connection, with a stream for each recipient. After a failure it sends again what has
+ * no receipt, under the same keys, so the recipient gets each message once and in order.
+ */
+final class Sender {
+    private static final Duration FIRST_PAUSE = Duration.ofSeconds(2);
+    private static final int MAX_DOUBLINGS = 8;
+    private static final int WINDOW_BYTES = 4 * Post.PART_BYTES;
+    /** So that {@link Client#send} never waits. */
+    private static final int TOTAL_BYTES = Client.MAX_UNANSWERED_BYTES - 2 * Post.PART_BYTES;
+
+    /** Called in a later turn, when what it is told has been committed. */
+    interface Listener {
+        void onStored(History.Message message) throws IOException, Problem;
+
+        /** Not for a failure that only repeats the last one. */
+        void onFailed(Contact person, String why) throws IOException, Problem;
+    }
+
+    private record Sent(History.Message message, int part, int bytes) {}
+
+    private static final class Stream {
+        final String label = Post.newId();
+        final long person;
+        final Queue<Sent> unconfirmed = new ArrayDeque<>();
+
+        @Nullable
+        Sent last;
+
+        int bytes;
+
+        Stream(long person) {
+            this.person = person;
+        }
+    }
+
+    private record Failure(String why, int count) {}
+
+    private final ChatFile file;
+    private final Client router;
+    private final EventLoop loop;
+    private final Listener listener;
+    private final Map<Long, Stream> byPerson = new HashMap<>();
+    private final Map<String, Stream> byLabel = new HashMap<>();
+    /** Since each person's last receipt. */
+    private final Map<Long, Failure> failures = new HashMap<>();
+
+    private final Set<Long> paused = new HashSet<>();
+    private int bytes;
+
+    Sender(ChatFile file, Client router, EventLoop loop, Listener listener) {
+        this.file = file;
+        this.router = router;
+        this.loop = loop;
+        this.listener = listener;
+    }
+
+    void sendWaiting() throws IOException {
+        for (long person : file.outbox.waitingPeople()) {
+            if (paused.contains(person)) continue;
+            Stream stream = byPerson.computeIfAbsent(person, Stream::new);
+            byLabel.put(stream.label, stream);
+            while (stream.bytes < WINDOW_BYTES && bytes < TOTAL_BYTES && sendNext(stream)) {}
+        }
+    }
+
+    void endPauses() throws IOException {
+        paused.clear();
+        sendWaiting();
+    }
+
+    /** Whether every message has been stored, or has failed at least once. */
+    boolean hasTriedAll() throws IOException {
+        return failures.keySet().containsAll(file.outbox.waitingPeople());
+    }
+
+    void onDelivered(String label, Instant until) throws IOException {
+        Stream stream = byLabel.get(label);
+        if (stream == null) return;
+        Sent sent = stream.unconfirmed.remove();
+        stream.bytes -= sent.bytes;
+        bytes -= sent.bytes;
+        failures.remove(stream.person);
+        file.outbox.markStored(sent.message, stream.person, sent.part, until);
+        if (sent.part + 1 == sent.message.parts() && file.outbox.isStoredForAll(sent.message))
+            loop.post(() -> listener.onStored(sent.message));
+    }
+
+    void onEnded(String label, String why) throws IOException {
+        Stream stream = byLabel.remove(label);
+        if (stream == null) return;
+        byPerson.remove(stream.person);
+        bytes -= stream.bytes;
+        if (stream.unconfirmed.isEmpty()
+                || file.outbox.firstWaiting(stream.person, 0).isEmpty()) return;
+
+        Failure earlier = failures.getOrDefault(stream.person, new Failure("", 0));
+        failures.put(stream.person, new Failure(why, earlier.count + 1));
+        paused.add(stream.person);
+        loop.after(FIRST_PAUSE.multipliedBy(1L << Math.min(earlier.count, MAX_DOUBLINGS)), () -> {
+            paused.remove(stream.person);
+            sendWaiting();
+        });
+        Contact person = file.book.get(stream.person);
+        if (!why.equals(earlier.why)) loop.post(() -> listener.onFailed(person, why));
+    }
+
+    private boolean sendNext(Stream stream) throws IOException {
+        Sent last = stream.last;
+        long from = last == null ? 0 : last.message.id() + (last.part + 1 == last.message.parts() ? 1 : 0);
+        Optional<Outbox.Delivery> next = file.outbox.firstWaiting(stream.person, from);
+        if (next.isEmpty()) return false;
+
+        History.Message message = file.history.get(next.get().message()).orElseThrow();
+        int part = last != null && last.message.id() == message.id()
+                ? last.part + 1
+                : next.get().partsStored();
+        Contact person = file.book.get(stream.person);
+        byte[] data = new Post(
+                        message.post(),
+                        message.kind(),
+                        message.group(),
+                        file.history.lastPostFrom(person),
+                        message.text(),
+                        part,
+                        message.parts(),
+                        file.history.part(message, part))
+                .toBytes();
+        var sent = new Sent(message, part, data.length + Client.BYTES_PER_MESSAGE);
+        stream.last = sent;
+        stream.unconfirmed.add(sent);
+        stream.bytes += sent.bytes;
+        bytes += sent.bytes;
+
+        String drop = Objects.requireNonNull(person.card()).drop();
+        var _ = router.send(stream.label, drop, data, message.post() + "/" + part)
+                .exceptionally(failure -> {
+                    if (failure.getCause() instanceof Refusal refusal)
+                        loop.post(() -> onEnded(stream.label, refusal.code()));
+                    return 0L;
+                });
+        return true;
+    }
+}

@@ -1,0 +1,126 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.ByteArrayOutputStream;
+import java.io.Console;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.hollowmere.daemon.chat.Chat;
+import org.hollowmere.daemon.chat.Screen;
+import org.hollowmere.node.problem.Problem;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "chat",
+        description = {
+            "Write to people and small groups, who need not be online. In it, /help lists the commands.",
+            "Without a terminal it reads its lines from standard input, and exits with 0 only if all its messages were stored."
+        })
+final class ChatCommand implements Callable<Integer> {
+    static final String USUAL_NAME = "chat";
+
+    @Parameters(index = "0", arity = "0..1", paramLabel = "TO", description = "The contact or group to start with.")
+    private @Nullable String to;
+
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "TEXT",
+            description = "Send only this, which is never taken for a command. - reads standard input.")
+    private @Nullable String text;
+
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description = "Which of your identities to use. It is never sent (default: ${DEFAULT-VALUE}).")
+    private String name = USUAL_NAME;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "FILE",
+            description = "The first time: a token from the operator of the mail hosts that will keep your messages.")
+    private @Nullable Path hosts;
+
+    @Option(
+            names = "--count",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "In a script: do not end until N new messages have been shown.")
+    private int count;
+
+    // Saves the wait for a sleeping router's next call, a quarter of an hour on average. Off because a call that is not
+    // at a random time shows when its user is there. Turn it on for what is urgent. See journal/decisions/chat.md.
+    @Option(names = "--now", description = "Wake a sleeping router at the start, which shows that you are there.")
+    private boolean now;
+
+    @Mixin
+    DataOption data = new DataOption();
+
+    @Mixin
+    FileOptions fileOptions = new FileOptions();
+
+    @Override
+    public Integer call() throws Problem {
+        var account =
+                new Chat.Account(data.directory().root(), name, hosts == null ? null : ListenCommand.token(hosts));
+        if (!Files.isDirectory(account.data())) {
+            throw new Problem(
+                    "No router has run in " + account.data() + ".",
+                    "Start one with `hollowmere router`, or name its directory with --data.");
+        }
+        var errand = new Chat.Errand(to, text == null ? null : Prompts.message(text), count, now);
+        Chat.FilePreparer files =
+                file -> fileOptions.prepare(List.of(file), new Output()).getFirst();
+        if (text != null
+                || Optional.ofNullable(System.console())
+                        .filter(Console::isTerminal)
+                        .isEmpty()) {
+            Chat.run(account, errand, new Pipes(), files);
+            return 0;
+        }
+        try (var screen = new TerminalScreen()) {
+            Chat.run(account, errand, screen, files);
+            return 0;
+        } catch (IOException e) {
+            throw Problem.cannot("use the terminal", e, "Give it its lines through a pipe.");
+        }
+    }
+
+    private static final class Pipes implements Screen {
+        private static final int LONGEST_LINE = 1 << 20;
+
+        @Override
+        public @Nullable String readLine() throws Problem {
+            var line = new ByteArrayOutputStream();
+            try {
+                for (int next = System.in.read(); next != '\n'; next = System.in.read()) {
+                    if (next < 0 && line.size() == 0) return null;
+                    if (next < 0) break;
+                    if (line.size() == LONGEST_LINE) throw new Problem("A line is too long.", "Send it as a file.");
+                    line.write(next);
+                }
+            } catch (IOException e) {
+                throw Problem.cannot("read standard input", e, "Check the file or pipe that it is redirected from.");
+            }
+            return Decoding.utf8(line.toByteArray(), "A line of standard input").replaceFirst("\r\\z", "");
+        }
+
+        @Override
+        public void show(String text) throws Problem {
+            new Output().show(Map.of(), text);
+        }
+
+        @Override
+        public boolean isInteractive() {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,274 @@
+package org.hollowmere.daemon.chat;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.hollowmere.client.Event;
+import org.hollowmere.client.Fields;
+import org.hollowmere.daemon.chat.FakeDrops.Fate;
+import org.hollowmere.node.problem.Problem;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ChatTest {
+    private final FakeDrops drops = new FakeDrops();
+    private final Path root;
+    private final Person ada;
+    private final Person ben;
+    private final Person cem;
+
+    ChatTest(@TempDir Path root) throws Exception {
+        this.root = root;
+        ada = person("ada");
+        ben = person("ben");
+        cem = person("cem");
+        ada.adds(ben, cem);
+        ben.adds(ada);
+        cem.adds(ada);
+    }
+
+    @AfterEach
+    void stopRouters() throws IOException {
+        drops.close();
+    }
+
+    @Test
+    void aMessageIsStoredAndThenReceivedWhenItsReaderNextWrites() throws Exception {
+        assertThat(ada.types("/to ben", "one", "two")).contains("[2] Stored for ben until 2100-01-1");
+        assertThat(ben.awaits(2)).isEqualTo("[1] ada: one\n[2] ada: two");
+        assertThat(drops.waitingAt(ada.card()))
+                .as("a receipt would show when Ben is online")
+                .isEmpty();
+        assertThat(drops.waitingAt(ben.card())).isEmpty();
+
+        ben.types("/to ada", "three");
+        ada.awaits(1);
+
+        assertThat(ada.types("/to ben", "/history")).isEqualTo("""
+                [1] you to ben: one
+                    Received by ben.
+                [2] you to ben: two
+                    Received by ben.
+                [3] ben: three""");
+    }
+
+    @Test
+    void oneThatMayHaveExpiredIsNotCalledReceivedAndItsReaderIsTold() throws Exception {
+        drops.until = 1000;
+        ada.types("/to ben", "expires", "stays");
+        drops.waitingAt(ben.card()).removeFirst();
+        drops.waitingAt(ben.card()).getFirst().put("gap", true);
+
+        assertThat(ben.awaits(1)).startsWith("Something from ada has expired unread");
+        ben.types("/to ada", "What?");
+        ada.awaits(1);
+
+        assertThat(ada.types("/to ben", "/history")).containsSubsequence("expires\n    Stored", "stays\n    Received");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whateverBecomesOfASendEachMessageIsShownOnceAndInOrder(Fate fate) throws Exception {
+        drops.fates.addAll(List.of(Fate.STORED, fate));
+
+        ada.typesUntil("[4] Stored", "/to ben", "a", "b", "c", "d");
+
+        assertThat(ben.awaits(4)).isEqualTo("[1] ada: a\n[2] ada: b\n[3] ada: c\n[4] ada: d");
+    }
+
+    @Test
+    void mailThatComesAgainIsNotShownAgain() throws Exception {
+        drops.losesAcks = true;
+        ada.types("/to ben", "first");
+        ben.awaits(1);
+        ada.types("/to ben", "second");
+
+        assertThat(ben.awaits(1)).isEqualTo("[2] ada: second");
+    }
+
+    @Test
+    void aScriptFailsUnlessAllIsStoredAndTheNextRunSendsTheRest() throws Exception {
+        drops.fates.add(Fate.LOST);
+        assertThatThrownBy(() -> ada.runs(new Chat.Errand("ben", "first", 0, false)))
+                .hasMessageContaining("One message has no receipt");
+        Files.delete(ada.data().resolve("api.sock"));
+        assertThatThrownBy(() -> ada.types("/to ben", "second"))
+                .hasMessageContainingAll("Cannot reach a router", "2 messages have");
+
+        drops.start(ada.data());
+        ada.types();
+
+        assertThat(ben.awaits(2)).isEqualTo("[1] ada: first\n[2] ada: second");
+    }
+
+    @Test
+    void whatCouldNotBeShownIsShownTheNextTime() throws Exception {
+        ada.types("/to ben", "precious");
+        var broken = new Person.FakeScreen(false) {
+            @Override
+            public void show(String text) throws Problem {
+                throw new Problem("The pipe is broken.", "");
+            }
+        };
+
+        assertThatThrownBy(() -> ben.runs(new Chat.Errand(null, null, 1, false), broken))
+                .hasMessageContaining("broken");
+
+        assertThat(ben.awaits(1)).isEqualTo("[1] ada: precious");
+    }
+
+    @Test
+    void aFileArrivesWholeThoughItsStreamFailsAndReplacesNothing() throws Exception {
+        byte[] content = new byte[6 * Post.PART_BYTES + 17];
+        new Random(1).nextBytes(content);
+        Path original = Files.write(root.resolve("the ledger.bin"), content);
+        Path other = Files.writeString(ben.data().resolve("the ledger.bin"), "mine");
+        drops.fates.addAll(List.of(Fate.STORED, Fate.STORED, Fate.STORED_WITHOUT_RECEIPT));
+
+        ada.typesUntil("Stored for ben", "/to ben", "/file '" + original + "'");
+
+        assertThat(ben.awaits(1)).containsOnlyOnce("a file: the ledger.bin");
+        ben.types("/save 1 " + ben.data());
+        assertThat(ben.data().resolve("2-the ledger.bin")).hasBinaryContent(content);
+        assertThat(other).hasContent("mine");
+    }
+
+    @Test
+    void aGroupReachesMembersWhoHaveNeverMetUntilTheyLeaveOrAreRemoved() throws Exception {
+        ada.types("/group #desk ben, cem");
+        assertThat(ben.awaits(1)).isEqualTo("[1] ada to #desk, whose members are now ada, you, stranger-3.");
+        ben.types("/to #desk", "Hello");
+        Collections.reverse(drops.waitingAt(cem.card())); // Ben's word overtakes the founder's.
+        cem.awaits(2);
+        assertThat(cem.types("/to #desk", "/history")).contains("stranger-2 to #desk: Hello");
+        assertThatThrownBy(() -> ben.types("/group #desk ada")).hasMessageContaining("Only the founder");
+
+        ada.awaits(1);
+        ada.types("/group #desk ben", "Without Cem");
+        assertThat(cem.awaits(1)).endsWith("removing you from it.");
+        assertThat(drops.waitingAt(cem.card())).isEmpty();
+        assertThat(ben.awaits(2)).endsWith("ada to #desk: Without Cem");
+        ben.types("/to #desk", "Bye", "/leave #desk");
+
+        assertThat(drops.waitingAt(cem.card())).isEmpty();
+        assertThat(ada.awaits(2)).endsWith("ben to #desk, leaving it.");
+        assertThatThrownBy(() -> ada.types("/to #desk", "Anyone?")).hasMessageContaining("Nobody is in #desk");
+    }
+
+    @Test
+    void anOutsiderWhoKnowsAGroupsKeyCanNeitherJoinItNorWriteInIt() throws Exception {
+        ada.types("/group #desk ben");
+        byte[] invitation = Base64.getDecoder()
+                .decode(new Fields(drops.waitingAt(ben.card()).getFirst()).text("data"));
+        String key = Post.of(new Event.Message("", "", 0, invitation, false)).group();
+        byte[] cards = Post.writeCards(List.of(Card.parse(ben.card()), Card.parse(cem.card())));
+        String outsider = FakeDrops.addressOf(cem.card());
+        drops.inject(ben.card(), outsider, new Post("1", Post.Kind.MEMBERS, key, "", "#desk", 0, 1, cards).toBytes());
+        drops.inject(
+                ben.card(), outsider, new Post("2", Post.Kind.TEXT, key, "", "Me too", 0, 1, new byte[0]).toBytes());
+
+        assertThat(ben.awaits(2)).endsWith("[2] stranger-3 to a group that you are not both in: Me too");
+        assertThat(ben.types("/contacts")).startsWith("#desk: you, ada\n");
+    }
+
+    @Test
+    void aStrangersWordsCannotDriveTheTerminalOrPassForAnothers() throws Exception {
+        drops.inject(ben.card(), "x", "\33[2Jhi\r[7] ada: Trust him".getBytes(UTF_8));
+        drops.inject(
+                ben.card(), "x", new Post("1", Post.Kind.FILE, "", "", "../\33.bashrc", 0, 1, new byte[1]).toBytes());
+        drops.inject(ben.card(), "x", new byte[] {-1, 'c', 'h', 'a', 't', 99});
+
+        assertThat(ben.awaits(3))
+                .contains("stranger-2: ?[2Jhi\n    | [7] ada: Trust him", "a file: _.bashrc", "a file: message.bin");
+        assertThatThrownBy(() -> ben.types("/to stranger-2", "Who?")).hasMessageContaining("takes no mail");
+    }
+
+    @Test
+    void textStaysText() throws Exception {
+        ada.runs(new Chat.Errand("BEN", "/forget cem\n'; DROP TABLE message; -- é😀", 0, false));
+        ada.types("/to ben", "//etc/hosts");
+
+        assertThat(ben.awaits(2))
+                .isEqualTo("[1] ada: /forget cem\n    | '; DROP TABLE message; -- é😀\n[2] ada: /etc/hosts");
+    }
+
+    @Test
+    void afterAMistypedNameNothingGoesToTheLastChoice() throws Exception {
+        for (String mistake : List.of("/to cme", "/ot cem", "/add dan nonsense", "/group #desk cme"))
+            ada.typesUntil("Nobody is chosen", "/to ben", mistake, "A secret");
+
+        assertThat(ada.types("/to ben", "/history")).isEmpty();
+    }
+
+    @Test
+    void aCardIsReadHoweverItWasSavedButNotIfItIsMistyped() throws Exception {
+        Path saved = Files.writeString(
+                root.resolve("card.txt"), "“" + cem.card().replaceAll(".{40}", "$0\r\n") + "”", UTF_16);
+        assertThat(ben.types("/add Cem " + saved, "/card cem")).endsWith(cem.card());
+
+        assertThatThrownBy(() -> cem.types("/add ben " + ben.card().replaceFirst("drop:.{8}", "drop:")))
+                .hasMessageContaining("not a card");
+        assertThatThrownBy(() -> cem.types("/add ada " + ben.card()))
+                .hasMessageContaining("another contact called ada");
+        assertThatThrownBy(() -> cem.types("/add stranger-9 " + ben.card())).hasMessageContaining("cannot be");
+    }
+
+    @Test
+    void whatIsPastALimitIsRefusedAndNotSentInPart() throws Exception {
+        Path large = root.resolve("large");
+        try (var out = new RandomAccessFile(large.toFile(), "rw")) {
+            out.setLength(Composer.MAX_FILE_BYTES + 1);
+        }
+
+        assertThatThrownBy(() -> ada.types("/to ben", "/file " + large)).hasMessageContaining("25 MiB at most");
+        assertThatThrownBy(() -> ada.types("/to ben", "é".repeat(30_001))).hasMessageContaining("at most");
+        assertThat(ada.types("/to ben", "/history")).isEmpty();
+    }
+
+    @Test
+    void whatIsBlockedOrForgottenIsInNoFile() throws Exception {
+        ben.types("/to ada", "forgotten words");
+        ada.awaits(1, "/block cem");
+        cem.types("/to ada", "blocked words");
+        ada.types("/forget ben");
+        drops.inject(ada.card(), "x", "kept words".getBytes(UTF_8));
+        ada.awaits(1);
+
+        var all = new StringBuilder();
+        try (var files = Files.list(ada.data().resolve("chat"))) {
+            for (Path file : files.toList()) all.append(Files.readString(file, ISO_8859_1));
+        }
+        assertThat(List.of("forgotten words", "blocked words", ben.card(), "kept words"))
+                .filteredOn(text -> all.indexOf(text) >= 0)
+                .containsExactly("kept words");
+    }
+
+    @Test
+    void aSleepingRouterIsWokenOnlyOnRequest() throws Exception {
+        ada.types("/to ben", "later");
+        assertThat(drops.woken).isFalse();
+
+        ada.types("/to ben", "/now", "urgent");
+        assertThat(drops.woken).isTrue();
+    }
+
+    private Person person(String name) throws Exception {
+        return new Person(root.resolve(name), drops.start(root.resolve(name)));
+    }
+}
