@@ -347,6 +347,25 @@ class DropStoriesTest {
         });
     }
 
+    @Test
+    void aHundredWaitingLettersComeInOneRoundTripAndSoonWithoutAnyOneHost() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, Seed.generate(world.random), world.token(QUOTA), false);
+            var sender = new Sender(world);
+            for (int dead = -1; dead < 3; dead++) {
+                for (int i = 0; i < 100; i++) sender.send(dead + " " + i, owner.address(), 200, "");
+                sender.awaitOutcomes();
+                if (dead >= 0) world.hosts.get(dead).machine.kill();
+                world.sleep(900);
+                owner.poll();
+                assertThat(world.await("the letters", () -> owner.read.size() == sender.sent.size()))
+                        .isLessThan(dead < 0 ? ROUND_TRIP + 400 : 10_000 + 5 * ROUND_TRIP);
+                world.hosts.forEach(World.Host::start);
+                world.awaitAllServing();
+            }
+        });
+    }
+
     private static World.Host restartAsLiar(World world, Lie lie) throws IOException {
         World.Host liar = world.hosts.getFirst();
         liar.machine.kill();

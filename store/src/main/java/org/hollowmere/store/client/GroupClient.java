@@ -129,6 +129,12 @@ public final class GroupClient implements AutoCloseable {
      * slice then ends before the first that this host has not given. If that leaves nothing, all are asked for bodies.
      */
     public Slice scan(Request.Scan request, Patience patience) throws InterruptedIOException {
+        Optional<Slice> slice = scanOnce(request, patience);
+        return slice.isPresent() ? slice.get() : scan(request.withBodies(), patience);
+    }
+
+    /** The same, but empty where that would go on to ask all for bodies. */
+    public Optional<Slice> scanOnce(Request.Scan request, Patience patience) throws InterruptedIOException {
         Address donor =
                 hosts().stream().filter(host -> !isSlowest(host)).findFirst().orElse(null);
         // All cannot have answered without the donor, so it gets a fixed share of the time.
@@ -140,13 +146,17 @@ public final class GroupClient implements AutoCloseable {
                         answer -> Slice.Part.of(answer.as(Response.Listing.class), format, request))
                 .run(
                         request.bodies() ? patience : forDonor,
-                        it -> request.bodies() || it.values().containsKey(donor)
+                        it -> request.bodies()
+                                        || it.values().containsKey(donor)
+                                        || (donor != null && isSuspected(donor))
+                                        || it.values().values().stream()
+                                                .allMatch(part -> part.lines().isEmpty())
                                 ? it.quorum()
                                 : new Quorum(Map.of(), Map.of()));
         Optional<Slice> slice =
                 Slice.merge(result.values().values(), result.quorum().withoutEmptyDisks());
         boolean isWhole = request.bodies() || result.quorum().assurance().isAtLeast(patience.wanted());
-        return slice.isPresent() && isWhole ? slice.get() : scan(request.withBodies(), patience);
+        return slice.filter(_ -> isWhole);
     }
 
     /** What every host names for that request, in one round trip. */

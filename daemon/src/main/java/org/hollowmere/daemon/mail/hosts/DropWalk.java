@@ -106,10 +106,7 @@ final class DropWalk implements Drop.Walk {
 
     @Override
     public boolean step(Drop.Sink sink) throws StorageFailure {
-        if (scan == null
-                && pushed.isEmpty()
-                && !wantsPoll.get()
-                && NOWHERE.equals(scanFrom.get())) return false;
+        if (scan == null && pushed.isEmpty() && !wantsPoll.get() && NOWHERE.equals(scanFrom.get())) return false;
         long now = hosts.networkTime();
         var toWrite = new ArrayList<Entry>();
         if (scan == null) {
@@ -202,7 +199,7 @@ final class DropWalk implements Drop.Walk {
     }
 
     private void readPage(Scan at, long now, Drop.Sink sink, List<Entry> toWrite) throws StorageFailure {
-        Slice slice = hosts.scan(
+        Slice slice = hosts.scanAtOnce(
                 secrets.key().letters(), credential, Optional.of(secrets.key().letter(at.after)));
         var letters = new LinkedHashMap<Position, Candidate>();
         var doubtful = new LinkedHashSet<Position>();

@@ -71,6 +71,7 @@ final class HostCalls implements AutoCloseable {
     private volatile boolean isClosed;
     private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
     private volatile @Nullable LastPage lastPage;
+    private volatile @Nullable Long fullPageLaggedAt;
     private volatile boolean wasSlow;
     private boolean hasAnswered;
 
@@ -158,6 +159,24 @@ final class HostCalls implements AutoCloseable {
         lastPage = new LastPage(
                 Platform.current().nanoTime(), Math.clamp((long) (bytes * growth), SHORT_PAGE_BYTES, Entry.MAX_BYTES));
         return slice;
+    }
+
+    /** For a reader who waits for a backlog: a full page from one host at once. Only if that lags do pages start short. */
+    Slice scanAtOnce(Tag box, byte[] credential, Optional<RecordId> after) throws StorageFailure {
+        Long lagged = fullPageLaggedAt;
+        if (lagged == null || Futures.hasPassed(network.timeouts().response().multipliedBy(5), lagged)) {
+            long began = Platform.current().nanoTime();
+            var request = new Request.Scan(credential, box, after, Entry.MAX_BYTES, false);
+            Optional<Slice> slice = call(
+                    wait -> longReads.scanOnce(request, wait),
+                    network.timeouts().straggler().multipliedBy(4));
+            if (slice.isPresent()) {
+                confirm(slice.get().quorum());
+                return slice.get();
+            }
+            if (Futures.hasPassed(network.timeouts().straggler(), began)) fullPageLaggedAt = began;
+        }
+        return scan(box, credential, after);
     }
 
     /** The caller {@linkplain #confirm confirms} the receipts that it needs. */
