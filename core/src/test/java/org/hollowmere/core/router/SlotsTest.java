@@ -88,6 +88,42 @@ final class SlotsTest {
         assertThat(doomed).isNotEmpty().hasSize(sender.failures.size() + newcomer.failures.size());
     }
 
+    /** Their messages filled the sender's memory for 52 s, and then its application's socket. */
+    @Test
+    void streamsThatAreStuckOnADeadSlotKeepNoMemoryFromTheOthers() throws Refused {
+        serve(0, 1);
+        var streams = new ArrayList<Stream>();
+        while (streams.size() < 240) streams.addAll(confirm(20));
+        cutOff(0);
+        for (int round = 0; round < 2; round++) {
+            for (Stream stream : streams) {
+                if (stream.slot().number() == 0 && stream.hasRoomFor(60_000))
+                    stream.send(new Message(new byte[60_000]));
+            }
+        }
+        long start = network.now();
+        Stream opened = sender.connect(app(1));
+        assertThat(opened.hasRoom()).isFalse();
+        network.runUntil(opened::hasRoom);
+        opened.send(next());
+        network.runUntil(() -> sender.deliveredAt.size() == sent);
+        assertThat(network.now() - start).isLessThan(CONFIRMED_WITHIN_MILLIS);
+        assertThat(sender.failureReasons).containsOnly(Reason.TIMEOUT);
+    }
+
+    @Test
+    void aStreamOutlivesAShortOutageOfItsSlot() throws Refused {
+        serve(0, 1);
+        List<Stream> streams = confirm(2);
+        cutOff(0);
+        for (int second = 0; second < 4; second++, network.run(1_000)) {
+            for (Stream stream : streams) stream.send(next());
+        }
+        network.cutOff.clear();
+        network.runUntil(() -> sender.deliveredAt.size() + sender.failures.size() == sent);
+        assertThat(sender.failures).isEmpty();
+    }
+
     @Test
     void theOneLiveSlotOfEightIsFoundInTime() throws Refused {
         serve(0, 1, 2, 3, 4, 5, 6, 7);

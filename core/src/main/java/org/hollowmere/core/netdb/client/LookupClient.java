@@ -175,7 +175,9 @@ public final class LookupClient {
             heard = true;
             boolean isNews = query.wanted.has(newest.slot().number())
                     && waiters.stream().anyMatch(waiter -> newest.version() > waiter.newerThan);
-            return (isNews || !othersAwaited) && completeWithKnownRecord()
+            // One floodfill may lack a slot, which would then get none of a burst of streams.
+            boolean wantsAllSlots = newest.slot().shared() && waiters.size() > 1 && query.wanted.equals(SlotSet.ALL);
+            return ((isNews && !wantsAllSlots) || !othersAwaited) && completeWithKnownRecord()
                     ? Lookup.Use.ENOUGH
                     : Lookup.Use.WAIT_FOR_NEWER;
         }

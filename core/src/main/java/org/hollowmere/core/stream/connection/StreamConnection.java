@@ -81,6 +81,7 @@ final class StreamConnection
     private @Nullable SlotRace race;
 
     private Slot slot = Slot.SOLE;
+    private long slotCheckAt = Long.MIN_VALUE;
     private long incarnation;
     private long version = NO_VERSION;
 
@@ -509,6 +510,7 @@ final class StreamConnection
         if (!ended && (after > before || fate == Fate.NEW)) place.onUsed();
         if (cloves.renewal() != null) onRenewal(sender, cloves.renewal());
         lookups.onPeerHeard();
+        if (slot.shared()) context.streamTable().rotationOf(peer, slot).onHeard(slot.number(), env.now());
         wake();
         if (last != null) end(last.reason(), last.handedOver(), false);
         for (long seq = before; seq < after; seq++) context.listener().onDelivered(this, seq);
@@ -589,7 +591,7 @@ final class StreamConnection
         }
 
         if (entry.unpark() && streamSender != null) streamSender.onTunnelsChanged();
-        if (env.now() >= givesUpAt()) abort(whyGivingUp());
+        if (env.now() >= givesUpAt() || isSlotGivenUp()) abort(whyGivingUp());
         if (sendBuffer.delivered() >= MAX_MESSAGES
                 || (streamSender != null && streamSender.session().isNearlyOutOfCounters())) {
             abort(Reason.NO_CAPACITY);
@@ -637,12 +639,31 @@ final class StreamConnection
         return streamSender == null ? at : Math.min(at, streamSender.givesUpAt());
     }
 
+    private boolean awaitsSlot() {
+        return slot.shared()
+                && sendBuffer.inTransitBytes() > 0
+                && streamSender != null
+                && !streamSender.hasPatientReply();
+    }
+
+    /** Checked twice a second, since it walks the send buffer. */
+    private boolean isSlotGivenUp() {
+        if (!awaitsSlot() || env.now() < slotCheckAt) return false;
+        slotCheckAt = env.now() + SlotRotation.OVERDUE_MILLIS / 2;
+        if (waitsForOurTunnels() || whyGivingUp() == Reason.PEER_FULL) return false;
+        long since = env.now() - sendBuffer.longestInTransitMillis();
+        return context.streamTable()
+                .rotationOf(peer, slot)
+                .givesUpOn(slot.number(), since, context.sendBudget().memory(), env.now());
+    }
+
     private Reason whyGivingUp() {
         return streamSender != null && streamSender.isPeerFull() ? Reason.PEER_FULL : Reason.TIMEOUT;
     }
 
     private long nextTimeout() {
         long nextTimeout = Math.min(givesUpAt(), race == null ? lookups.nextTimeout() : race.nextTimeout());
+        if (awaitsSlot()) nextTimeout = env.sooner(nextTimeout, slotCheckAt);
         return Math.min(nextTimeout, streamSender == null ? Timers.NEVER : streamSender.nextTimeout());
     }
 

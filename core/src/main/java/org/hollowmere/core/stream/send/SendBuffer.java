@@ -302,7 +302,7 @@ public final class SendBuffer {
     }
 
     /** The age of the oldest message that has yet to arrive; 0 if there is none. */
-    long longestInTransitMillis() {
+    public long longestInTransitMillis() {
         for (Entry entry : waiting) if (entry.arrivedBytes < entry.size) return env.now() - entry.acceptedAt;
         return 0;
     }
