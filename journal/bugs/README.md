@@ -8,7 +8,6 @@ Written by `scripts/journal-index`.
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A tip becomes provisional without the warning](provisional-without-warning.md)
@@ -259,6 +258,7 @@ Written by `scripts/journal-index`.
 - [A thread that was starred after the question was erased](late-star.md)
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
 - [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
+- [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)

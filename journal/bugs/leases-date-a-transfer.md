@@ -14,4 +14,4 @@ A message of 256 KiB makes its receiver exchange both inbound tunnels for wide o
 | Keep wide inbound tunnels always | Each hop is told the class. If only the store's hosts do so, a guard that sees idle wide tunnels all day knows that this IP address is a newsroom's or a mailbox's host |
 | Keep the published tunnels as they are, and give the wide ones only to the sender, in its stream | Two more tunnels during a transfer. A stranger could still probe, by sending one and timing how soon it gets wide leases. Try this first |
 
-**Cure.** None of those yet: an unlisted router, and a newsroom's host, changes no published tunnel for a transfer, so what is sent to it stays slow. [An address on a relay still shows it](leases-show-a-transfer.md).
+**Cure.** At first none of those: an unlisted router, and a newsroom's host, changes no published tunnel for a transfer, so what is sent to it stays slow. [An address on a relay still showed it](leases-show-a-transfer.md). Then [the third was built](../decisions/unpublished-tunnels-for-transfers.md).

@@ -11,3 +11,4 @@ None lost an assertion, or changed its workload, limits or seed. Each passes a n
 | `LookupAndPingTest` | The address is in a request |
 | `PlanTest` | `Payloads` takes the identity for the destinations that share an address |
 | `NetDbVectorsTest`, `GarlicVectorsTest` | The same arguments, and new sections at the end. No published vector changed |
+| `FastTransferTest` | `norDoesOneOnARelay` is no longer expected to fail. It and its two siblings now also bound the time of the transfer |

@@ -31,8 +31,8 @@ public interface Destination extends Resolver {
     boolean lacksSafeRoute();
 
     /**
-     * Keeps its inbound tunnels as they are for a transfer, which is then slower. Otherwise the lease set, which anyone who
-     * knows the address can read, shows when one begins.
+     * Builds tunnels for an incoming transfer only once that has filled the published ones, which takes a second or two longer.
+     * Any peer can find out whether there are such tunnels, and then learns of no transfer that pings would not have shown.
      */
     default void hideIncomingTransfers() {}
 

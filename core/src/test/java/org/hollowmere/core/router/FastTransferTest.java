@@ -8,13 +8,13 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.cell.TunnelLifetime;
 import org.hollowmere.core.tunnel.client.OwnedTunnel;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stream between lines of 100 Mbit/s, in virtual time, with a round trip of 0.7 s. */
 @Tag("slow")
@@ -68,9 +68,30 @@ class FastTransferTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/leases-show-a-transfer.md")
     void norDoesOneOnARelay() throws Refused {
         assertThatATransferChangesNoLease();
+    }
+
+    @Test
+    void theTunnelsForATransferAreNotReplacedOnceItIsOver() throws Refused {
+        var _ = millisUntilReceived(2);
+        assertThat(receiver.tunnels().forTransfers()).hasSize(2);
+        network.run(TunnelLifetime.HOP_MILLIS);
+        assertThat(receiver.tunnels().forTransfers()).isEmpty();
+
+        int before = receiver.received.size();
+        assertThat(millisUntilReceived(before + 16)).isLessThan(8_000);
+        assertThat(sender.failures).isEmpty();
+    }
+
+    /** A stranger can send a transfer too, and see from its leases whether another has lately come. */
+    @Test
+    void aHiddenAddressBuildsNothingForATransferThatItsPublishedTunnelsCarry() throws Refused {
+        receiver.destination().hideIncomingTransfers();
+        App slow = network.join(network.bootstrap(), 1_000).hostUnpublished();
+        int paths = receiver.paths.size();
+        slow.tell(receiver, piece(0));
+        assertThat(receiver.paths).hasSize(paths);
     }
 
     private void assertThatATransferChangesNoLease() throws Refused {
@@ -78,7 +99,9 @@ class FastTransferTest {
         List<Lease> before = receiver.leaseSet().leases();
         receiver.published.clear();
 
-        var _ = millisUntilReceived(30);
+        assertThat(millisUntilReceived(30))
+                .as("two small tunnels take over twice as long")
+                .isLessThan(11_000);
         network.run(20_000);
 
         assertThat(receiver.received).hasSizeGreaterThanOrEqualTo(30);

@@ -490,8 +490,10 @@ final class StreamConnection
             Fate next = receiveBuffer.add(fragment, env.now());
             if (fate != Fate.NO_ROOM && next != Fate.KNOWN) fate = next;
         }
-        if (receiveBuffer.isTransfer(env.now()) && cloves.fillsACell())
+        if (receiveBuffer.isTransfer(env.now()) && cloves.fillsACell()) {
             env.tunnels().onTransferCell(true);
+            sender.onTransferFromPeer();
+        }
         End last = cloves.end();
         long before = sendBuffer.delivered();
         sendBuffer.onReceipts(

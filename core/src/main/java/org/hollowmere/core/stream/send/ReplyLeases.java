@@ -22,6 +22,7 @@ public final class ReplyLeases {
 
     private final StreamEnvironment env;
     private List<Tunnel.Inbound> offered = List.of();
+    private List<Tunnel.Inbound> forTransfers = List.of();
     private boolean stale = true;
     private boolean confirmed;
 
@@ -53,6 +54,14 @@ public final class ReplyLeases {
         confirmed = true;
     }
 
+    /** The peer is sending a transfer, so it is offered the tunnels for those. It keeps them while they last. */
+    void onTransfer() {
+        List<Tunnel.Inbound> current = env.tunnels().forTransfers();
+        if (forTransfers.containsAll(current)) return;
+        forTransfers = current;
+        stale = true;
+    }
+
     boolean hasInnerHop(Contact gateway) {
         for (Tunnel.Inbound tunnel : offered) if (tunnel.hasInnerHop(gateway)) return true;
         return false;
@@ -65,8 +74,17 @@ public final class ReplyLeases {
         var candidates = new ArrayList<>(env.tunnels().inbound());
         if (candidates.size() > FEW_TUNNELS) Collections.shuffle(candidates, env.random());
         candidates.removeIf(tunnel -> tunnel.hasInnerHop(gateway));
-        var next = new ArrayList<>(candidates);
-        next.removeIf(tunnel -> !offered.contains(tunnel));
+        // One published lease stays among them, since the peer cannot look the others up.
+        List<Tunnel.Inbound> unpublished = forTransfers.stream()
+                .filter(tunnel -> tunnel.isInService() && !tunnel.hasInnerHop(gateway))
+                .limit(Cloves.MAX_LEASES - 1)
+                .toList();
+        var next = new ArrayList<>(unpublished);
+        candidates.stream()
+                .filter(offered::contains)
+                .limit(Cloves.MAX_LEASES - next.size())
+                .forEach(next::add);
+        candidates.addAll(0, unpublished);
         for (Tunnel.Inbound tunnel : candidates) {
             boolean wanted = next.size() < Cloves.MAX_LEASES && !next.contains(tunnel);
             if (wanted && clearOfOtherGateways.test(tunnel)) next.add(tunnel);

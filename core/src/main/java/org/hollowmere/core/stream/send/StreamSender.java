@@ -307,6 +307,10 @@ public final class StreamSender implements Sender {
         pendingAcks.onDatagram(counter, cloves, fate, scheduler.areAcksQueuing(), env.now());
     }
 
+    public void onTransferFromPeer() {
+        replyLeases.onTransfer();
+    }
+
     public void onInitPaid() {
         initPacer.onPaid();
     }

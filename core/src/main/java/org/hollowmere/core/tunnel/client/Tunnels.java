@@ -10,6 +10,11 @@ public interface Tunnels {
 
     List<Tunnel.Inbound> inbound();
 
+    /** Further inbound tunnels of a published destination. They are offered only to peers that are sending it a transfer. */
+    default List<Tunnel.Inbound> forTransfers() {
+        return List.of();
+    }
+
     /** Decided by a public rule, which reveals nothing of our own hops. A lease at any other router must be ignored. */
     boolean mayBeGateway(Contact router);
 
