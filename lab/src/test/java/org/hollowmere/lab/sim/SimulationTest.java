@@ -75,6 +75,23 @@ class SimulationTest {
         }
     }
 
+    /** A dead slot excuses only the streams that were open on it. */
+    @Test
+    void anAddressOutlivesOneOfItsTwoRouters(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "slots",
+                "routers=30",
+                "floodfill_share=0.25",
+                "duration_s=70",
+                "traffic.messages_per_router_minute=20");
+        JsonNode report = run(plan, Settings.of(1, true), out);
+        assertThat(report.at("/messages/failed").asLong(-1)).isZero();
+        assertThat(report.at("/messages/excused").asLong())
+                .isLessThan(report.at("/messages/confirmed").asLong() / 8);
+        assertThat(report.at("/wait_ms/p99_9").asLong()).isBetween(1L, 5_000L);
+        assertThat(report.at("/checked/restart").asLong()).isOne();
+    }
+
     @Test
     void aGuardIsShownNoLeaseUnderTheIdentityThatItHadBefore(@TempDir Path out) throws Exception {
         String wipe = "{\"at_s\": %d, \"kind\": \"kill\", \"share\": 0.3, \"back_after_s\": 0.3, \"disk\": \"empty\"}";
