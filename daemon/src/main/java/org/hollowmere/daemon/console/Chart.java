@@ -1,8 +1,10 @@
 package org.hollowmere.daemon.console;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * Counters' rates over time, drawn in SVG so that the page needs no script. {@code scale} turns a rate into the unit.
@@ -21,29 +23,25 @@ record Chart(String title, String unit, double scale, List<Line> lines) {
         }
     }
 
-    String draw(SampleHistory history) {
+    /** The values for its part of the template. */
+    Map<String, Object> draw(SampleHistory history) {
         long minutes =
                 Math.max(SHORTEST_MINUTES, Math.ceilDiv(history.spanMillis() - SampleHistory.INTERVAL_MILLIS, 60_000));
         double top = roundUp(highest(history));
-        var svg = new StringBuilder();
+        var grid = new ArrayList<String>();
+        var labels = new ArrayList<Map<String, Object>>();
         for (int step = 0; step <= 2; step++) {
             int y = BOTTOM - step * (BOTTOM - TOP) / 2;
-            svg.append("<path class='grid' d='M%d %dH%d'/>".formatted(LEFT, y, RIGHT));
-            svg.append(label(LEFT - 6, y + 4, "end", plain(top * step / 2)));
+            grid.add("M" + LEFT + " " + y + "H" + RIGHT);
+            labels.add(label(LEFT - 6, y + 4, "end", plain(top * step / 2)));
         }
-        svg.append(label(LEFT, BOTTOM + 16, "start", minutes + " min ago"));
-        svg.append(label(RIGHT, BOTTOM + 16, "end", "now"));
-        var legend = new StringBuilder();
-        for (Line line : lines) {
-            svg.append(
-                    "<polyline class='%s' points='%s'/>".formatted(line.colour, points(history, line, minutes, top)));
-            legend.append("<li class='%s'>%s</li>".formatted(line.colour, line.label));
-        }
-        return """
-                <figure><figcaption><h3>%1$s</h3><span>%2$s</span></figcaption>
-                <svg viewBox="0 0 444 142" role="img" aria-label="%1$s, in %2$s">%3$s</svg>
-                <ul class="legend">%4$s</ul></figure>
-                """.formatted(title, unit, svg, legend);
+        labels.add(label(LEFT, BOTTOM + 16, "start", minutes + " min ago"));
+        labels.add(label(RIGHT, BOTTOM + 16, "end", "now"));
+        List<Map<String, String>> drawn = lines.stream()
+                .map(line -> Map.of(
+                        "colour", line.colour, "label", line.label, "points", points(history, line, minutes, top)))
+                .toList();
+        return Map.of("title", title, "unit", unit, "grid", grid, "labels", labels, "lines", drawn);
     }
 
     private String points(SampleHistory history, Line line, long minutes, double top) {
@@ -78,7 +76,7 @@ record Chart(String title, String unit, double scale, List<Line> lines) {
         return value < 10_000 ? digits : digits + "k";
     }
 
-    private static String label(int x, int y, String anchor, String text) {
-        return "<text x='%d' y='%d' text-anchor='%s'>%s</text>".formatted(x, y, anchor, text);
+    private static Map<String, Object> label(int x, int y, String anchor, String text) {
+        return Map.of("x", x, "y", y, "anchor", anchor, "text", text);
     }
 }

@@ -1,10 +1,13 @@
 package org.hollowmere.daemon.console;
 
-import static java.util.stream.Collectors.joining;
-
+import com.samskivert.mustache.Mustache;
+import com.samskivert.mustache.Template;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.config.Version;
@@ -13,9 +16,12 @@ import org.hollowmere.daemon.console.Finding.Level;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.daemon.traffic.Traffic;
+import org.hollowmere.newsroom.web.Templates;
 
 /** The console's one page. It has no script and no form, and holds no text that came from outside the program. */
 record Page(boolean testnet, long startedAt) {
+    private static final Template TEMPLATE =
+            Mustache.compiler().compile(Templates.resource("/org/hollowmere/daemon/console/console.mustache"));
     private static final double KBIT_PER_BYTE = 8 / 1000.0;
     private static final int PER_MINUTE = 60;
     private static final List<Chart> CHARTS = List.of(
@@ -69,29 +75,22 @@ record Page(boolean testnet, long startedAt) {
             case WARNING -> "Your router works, but needs attention";
             case TROUBLE -> "Your router has a problem";
         };
-        return """
-                <!doctype html>
-                <html lang="en"><head><meta charset="utf-8"><meta http-equiv="refresh" content="%d">
-                <meta name="viewport" content="width=device-width, initial-scale=1">
-                <title>Hollowmere</title><link rel="stylesheet" href="/console.css"><link rel="icon" href="data:,"></head>
-                <body><header><p>Hollowmere %s &middot; %s &middot; up for %s</p><h1 class="%s">%s</h1></header>
-                <main><ul class="findings">%s</ul>
-                <dl>%s</dl>
-                <section class="charts">%s</section>
-                <h2>Destinations</h2>%s</main>
-                <footer>This page shows no addresses, names or paths, and loads nothing from elsewhere.
-                The same figures are at <a href="/metrics">/metrics</a>.</footer></body></html>
-                """.formatted(
-                SampleHistory.INTERVAL_MILLIS / 1000,
-                html(Version.TEXT),
-                testnet ? "a test network, which gives no anonymity" : status.floodfill() ? "floodfill" : "router",
-                duration(now - startedAt),
-                style(worst == Level.NOTE && status.ready() ? Level.GOOD : worst),
-                verdict,
-                findings.stream().map(Page::finding).collect(joining("\n")),
-                figures(history),
-                CHARTS.stream().map(chart -> chart.draw(history)).collect(joining()),
-                destinations(status.destinations()));
+        var values = new HashMap<String, Object>();
+        values.put("refreshSeconds", SampleHistory.INTERVAL_MILLIS / 1000);
+        values.put("version", Version.TEXT);
+        values.put(
+                "role",
+                testnet ? "a test network, which gives no anonymity" : status.floodfill() ? "floodfill" : "router");
+        values.put("uptime", duration(now - startedAt));
+        values.put("level", style(worst == Level.NOTE && status.ready() ? Level.GOOD : worst));
+        values.put("verdict", verdict);
+        values.put("findings", findings.stream().map(Page::finding).toList());
+        values.put("figures", figures(history));
+        values.put("charts", CHARTS.stream().map(chart -> chart.draw(history)).toList());
+        values.put(
+                "destinations",
+                status.destinations().stream().map(Page::destination).toList());
+        return TEMPLATE.execute(values);
     }
 
     static String duration(long millis) {
@@ -101,24 +100,29 @@ record Page(boolean testnet, long startedAt) {
         return seconds < 172_800 ? seconds / 3600 + " hours" : seconds / 86_400 + " days";
     }
 
-    private static String finding(Finding finding) {
-        return "<li class='%s'><strong>%s</strong><p>%s</p></li>"
-                .formatted(style(finding.level()), html(finding.title()), html(finding.advice()));
+    /** Its advice has commands between backticks. */
+    private static Map<String, Object> finding(Finding finding) {
+        String[] spans = finding.advice().split("`", -1);
+        List<Map<String, Object>> advice = IntStream.range(0, spans.length)
+                .mapToObj(i -> Map.<String, Object>of("text", spans[i], "isCode", i % 2 == 1))
+                .toList();
+        return Map.of("level", style(finding.level()), "title", finding.title(), "advice", advice);
     }
 
-    private String figures(SampleHistory history) {
+    private List<Map<String, String>> figures(SampleHistory history) {
         RouterStatus status = history.latest().status();
         int last = history.samples().size() - 1;
         double sending = last == 0 ? 0 : history.rate(last, List.of("bytes_sent")) * KBIT_PER_BYTE;
-        return figure("tunnels relayed", grouped(status.relayedTunnels()))
-                + figure("of relay capacity reserved", Math.round(100 * status.reservedShare()) + "%")
-                + figure(
+        return List.of(
+                figure("tunnels relayed", grouped(status.relayedTunnels())),
+                figure("of relay capacity reserved", Math.round(100 * status.reservedShare()) + "%"),
+                figure(
                         "kbit/s sent, of at least " + grouped(status.uplinkKbit()) + " available",
-                        grouped(Math.round(sending)))
-                + totals(history.latest().traffic(), status.listed());
+                        grouped(Math.round(sending))),
+                totals(history.latest().traffic(), status.listed()));
     }
 
-    private static String totals(Traffic traffic, boolean listed) {
+    private static Map<String, String> totals(Traffic traffic, boolean listed) {
         String all = DataSize.text(traffic.totals().all());
         if (!listed) return figure("sent and received since it started", all);
         MonthlyCap cap = traffic.cap();
@@ -129,27 +133,17 @@ record Page(boolean testnet, long startedAt) {
                 DataSize.text(traffic.totals().month()));
     }
 
-    private static String figure(String meaning, String value) {
-        return "<div><dt>%s</dt><dd>%s</dd></div>".formatted(meaning, value);
+    private static Map<String, String> figure(String meaning, String value) {
+        return Map.of("meaning", meaning, "value", value);
     }
 
-    private static String destinations(List<RouterStatus.OfDestination> destinations) {
-        if (destinations.isEmpty()) return "<p class='aside'>None. A router that only relays needs none.</p>";
-        var rows = new StringBuilder();
-        for (int i = 0; i < destinations.size(); i++) {
-            RouterStatus.OfDestination it = destinations.get(i);
-            boolean hasTunnels = it.inboundTunnels() > 0 && it.outboundTunnels() > 0;
-            rows.append("<tr><td>%d</td><td class='%s'>%s</td><td>%d</td><td>%d</td></tr>"
-                    .formatted(
-                            i + 1,
-                            style(it.ready() ? Level.GOOD : Level.WARNING),
-                            it.ready() ? "Ready" : hasTunnels ? "Publishing its address" : "Building tunnels",
-                            it.inboundTunnels(),
-                            it.outboundTunnels()));
-        }
-        return """
-                <table><tr><th>Oldest first</th><th>State</th><th>Tunnels in</th><th>Tunnels out</th></tr>%s</table>
-                """.formatted(rows);
+    private static Map<String, Object> destination(RouterStatus.OfDestination it) {
+        boolean hasTunnels = it.inboundTunnels() > 0 && it.outboundTunnels() > 0;
+        return Map.of(
+                "level", style(it.ready() ? Level.GOOD : Level.WARNING),
+                "state", it.ready() ? "Ready" : hasTunnels ? "Publishing its address" : "Building tunnels",
+                "inbound", it.inboundTunnels(),
+                "outbound", it.outboundTunnels());
     }
 
     private static String grouped(long number) {
@@ -158,9 +152,5 @@ record Page(boolean testnet, long startedAt) {
 
     private static String style(Level level) {
         return level.name().toLowerCase(Locale.ROOT);
-    }
-
-    private static String html(String text) {
-        return text.replace("&", "&amp;").replace("<", "&lt;").replaceAll("`([^`]*)`", "<code>$1</code>");
     }
 }
