@@ -23,7 +23,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Administration.Leaving;
-import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.NewsroomId;
@@ -234,8 +234,8 @@ class MigrationTest {
             newsroom.startAndImport(2);
             newsroom.publish();
             Administration spare = Administration.migrate(root.resolve("spare"), Optional.empty(), day);
-            assertThatThrownBy(() -> Publication.publish(
-                            spare.folder().roster(), newsroom.network.join(), Publication.Options.NONE))
+            assertThatThrownBy(() -> RosterPublication.publish(
+                            spare.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE))
                     .hasMessageContaining("Another copy of the folder has been migrated");
 
             // Even if a hostile host gets hold of the spare's entries.

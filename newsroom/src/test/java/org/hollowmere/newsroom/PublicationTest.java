@@ -13,7 +13,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Administration.Leaving;
-import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
@@ -50,7 +50,7 @@ class PublicationTest {
             throws Exception {
         try (FakeNewsroom newsroom = notStarted(root)) {
             for (int host = 1; host <= started; host++) newsroom.start(host);
-            Publication.Result result = newsroom.publish();
+            RosterPublication.Result result = newsroom.publish();
             assertThat(result.holders()).hasSize(started);
             assertThat(result.notes()).isEqualTo(started == 3 ? List.of() : List.of("Host 3 has not started yet."));
 
@@ -222,7 +222,7 @@ class PublicationTest {
             newsroom.network.tap =
                     (_, _, request) -> heard.addAll(newsroom.viewIn(request).hosts());
             newsroom.admin.replaceHost("2", Leaving.RETIRED);
-            Publication.Result result = newsroom.publish();
+            RosterPublication.Result result = newsroom.publish();
 
             assertThat(heard).doesNotContain(newsroom.key(4).address());
             assertThat(result.notes()).containsExactly("Host 4 has not started yet.");
@@ -369,7 +369,7 @@ class PublicationTest {
             newsroom.replace(1, Leaving.SEIZED);
 
             assertThatThrownBy(newsroom::publish).isInstanceOf(Problem.class);
-            assertThat(newsroom.publish(new Publication.Options(true, Optional.empty()))
+            assertThat(newsroom.publish(new RosterPublication.Options(true, Optional.empty()))
                             .holders())
                     .containsExactlyInAnyOrder(
                             newsroom.key(2).address(), newsroom.key(3).address());
@@ -400,7 +400,7 @@ class PublicationTest {
             for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
             newsroom.stop(2);
             newsroom.admin.removeJournalist("Ben");
-            Publication.Result result = newsroom.publish();
+            RosterPublication.Result result = newsroom.publish();
             assertThat(result.holders()).hasSize(1);
             assertThat(result.notes()).anyMatch(note -> note.contains("may not be in effect"));
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");

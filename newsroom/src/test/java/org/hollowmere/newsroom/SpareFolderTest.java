@@ -12,7 +12,7 @@ import java.util.Optional;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Administration.Leaving;
-import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Roster;
@@ -45,7 +45,7 @@ class SpareFolderTest {
             Files.copy(root.resolve("admin/root.key"), folder.resolve("root.key"));
             assertThatThrownBy(() -> reopen(newsroom, root)).hasMessageContaining("newsroom fetch");
 
-            Publication.fetch(folder.resolve("roster"), newsroom.network.join(), newsroom.invitation);
+            RosterPublication.fetch(folder.resolve("roster"), newsroom.network.join(), newsroom.invitation);
             Administration spare = reopen(newsroom, root);
             spare.removeJournalist("Ben");
             assertThat(publish(newsroom, spare).holders()).hasSize(3);
@@ -67,7 +67,7 @@ class SpareFolderTest {
             spare.removeJournalist("Cy");
             for (int i = 0; i < renewals; i++) spare.renew(35, 30);
 
-            Publication.Result result = publish(newsroom, spare);
+            RosterPublication.Result result = publish(newsroom, spare);
             assertThat(result.holders()).hasSize(3);
             assertThat(result.notes())
                     .containsExactly("Ben is not in the roster, because of another copy of the folder.");
@@ -188,8 +188,8 @@ class SpareFolderTest {
             }
             spare.renew(40, 30);
 
-            var options = new Publication.Options(false, Optional.of(newsroom.admin.invite(List.of())));
-            assertThat(Publication.publish(spare.folder().roster(), newsroom.network.join(), options)
+            var options = new RosterPublication.Options(false, Optional.of(newsroom.admin.invite(List.of())));
+            assertThat(RosterPublication.publish(spare.folder().roster(), newsroom.network.join(), options)
                             .holders())
                     .hasSize(2);
             assertThat(publish(newsroom, spare).file().seatings())
@@ -339,8 +339,9 @@ class SpareFolderTest {
         assertThat(newsroom.publishedRoster().terms().retentionDays()).isEqualTo(retentionDays);
     }
 
-    private static Publication.Result publish(FakeNewsroom newsroom, Administration folder) throws Problem {
-        return Publication.publish(folder.folder().roster(), newsroom.network.join(), Publication.Options.NONE);
+    private static RosterPublication.Result publish(FakeNewsroom newsroom, Administration folder) throws Problem {
+        return RosterPublication.publish(
+                folder.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE);
     }
 
     private static Administration spare(FakeNewsroom newsroom, Path root) throws Exception {

@@ -27,7 +27,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
-import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Item;
@@ -381,13 +381,13 @@ final class FakeNewsroom implements AutoCloseable {
                                 && Files.notExists(disk.resolve("host.db.imported"))));
     }
 
-    Publication.Result publish() throws Problem {
-        return publish(Publication.Options.NONE);
+    RosterPublication.Result publish() throws Problem {
+        return publish(RosterPublication.Options.NONE);
     }
 
-    Publication.Result publish(Publication.Options options) throws Problem {
+    RosterPublication.Result publish(RosterPublication.Options options) throws Problem {
         try {
-            return Publication.publish(admin.folder().roster(), network.join(), options);
+            return RosterPublication.publish(admin.folder().roster(), network.join(), options);
         } finally {
             admin = Administration.open(admin.folder().path(), firstDay);
         }
@@ -395,7 +395,7 @@ final class FakeNewsroom implements AutoCloseable {
 
     /** As the administrator must after two disks are lost. */
     void acceptLoss() throws Exception {
-        publish(new Publication.Options(true, Optional.empty()));
+        publish(new RosterPublication.Options(true, Optional.empty()));
         awaitCaughtUp();
     }
 

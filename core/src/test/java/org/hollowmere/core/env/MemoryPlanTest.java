@@ -62,7 +62,7 @@ class MemoryPlanTest {
         long publishersKeys = limit("netdb.floodfill.Floodfill.MAX_RECORDS") * (ENTRY + 150);
         long aliases = limit("netdb.floodfill.AliasStore.MAX_SLOTS")
                 * (300 + limit("netdb.record.AliasSlot.MAX_ENTRIES") * (ENTRY + 40));
-        long incomplete = limit("netdb.record.Reassembly.MAX_INCOMPLETE")
+        long incomplete = limit("netdb.record.RecordReassembly.MAX_INCOMPLETE")
                 * (ENTRY + limit("netdb.record.Parts.MAX_FOR_A_RECORD") * limit("netdb.record.Parts.SIZE"));
         long registrations = limit("netdb.membership.relays.Registrations.MAX_SUBNETS")
                 * limit("wire.Internet.SLOTS")

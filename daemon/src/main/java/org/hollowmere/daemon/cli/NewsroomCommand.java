@@ -11,8 +11,8 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Folder;
 import org.hollowmere.newsroom.admin.JournalistNames;
-import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterFile;
+import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
@@ -242,11 +242,11 @@ final class NewsroomCommand {
             throws Problem {
         Path own = requireNonNullElse(file, new Folder(folder).roster());
         Invitation known = RosterFile.read(own).invitation(List.of());
-        var options = new Publication.Options(
+        var options = new RosterPublication.Options(
                 acceptLoss, Optional.ofNullable(invitation == null ? null : Invitations.fromLinkOrFile(invitation)));
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            Publication.Result result =
-                    Publication.publish(own, router.reach(known).network(), options);
+            RosterPublication.Result result =
+                    RosterPublication.publish(own, router.reach(known).network(), options);
             Roster.Terms terms = result.file().roster().terms();
             System.out.printf(
                     "%d of %d hosts have roster %d.%n",
@@ -269,7 +269,7 @@ final class NewsroomCommand {
                     file + " exists already.",
                     "`hollowmere newsroom publish` adds to it whatever else the hosts have.");
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            describe(Publication.fetch(file, router.reach(invitation).network(), invitation));
+            describe(RosterPublication.fetch(file, router.reach(invitation).network(), invitation));
             System.out.println("\nIt is saved as " + file + ", which belongs beside the root key.");
         }
     }

@@ -40,10 +40,6 @@ final class Output {
         System.out.flush();
     }
 
-    boolean isJson() {
-        return json;
-    }
-
     void progress(String text) {
         if (!json) System.err.println(text);
     }

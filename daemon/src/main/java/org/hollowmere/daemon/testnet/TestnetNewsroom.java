@@ -10,8 +10,8 @@ import java.util.Optional;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Folder;
-import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterFile;
+import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
@@ -95,7 +95,7 @@ public record TestnetNewsroom(Testnet network) {
             HostGroup hosts = router.reach(desk.profile().invitation());
             List<String> notReady = List.of(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
             long startedAt = System.nanoTime();
-            while (Publication.publish(roster, hosts.network(), Publication.Options.NONE)
+            while (RosterPublication.publish(roster, hosts.network(), RosterPublication.Options.NONE)
                                     .holders()
                                     .size()
                             < RosterFile.read(roster).seatings().size()

@@ -14,8 +14,8 @@ import java.util.TreeSet;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
-import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterFile;
+import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
@@ -164,10 +164,10 @@ final class SimAdministrator extends Person {
             folder.renew(
                     Administration.DEFAULT_ROSTER_DAYS, folder.roster().terms().retentionDays());
             try {
-                var _ = Publication.publish(
+                var _ = RosterPublication.publish(
                         folder.folder().roster(),
                         dial(process).network(),
-                        new Publication.Options(acceptLoss, Optional.empty()));
+                        new RosterPublication.Options(acceptLoss, Optional.empty()));
                 world.log.count("spare folders published");
             } catch (Problem e) {
                 told(e.what());
@@ -205,10 +205,10 @@ final class SimAdministrator extends Person {
     }
 
     private void publish(SimProcess process, boolean acceptLoss) throws Problem {
-        Publication.Result result = Publication.publish(
+        RosterPublication.Result result = RosterPublication.publish(
                 open().folder().roster(),
                 dial(process).network(),
-                new Publication.Options(acceptLoss, Optional.empty()));
+                new RosterPublication.Options(acceptLoss, Optional.empty()));
         signed = result.file();
         if (requireNonNull(spare).foundsUntil() > 0) spare = signed;
         List<Integer> numbers = world.hosts.stream()

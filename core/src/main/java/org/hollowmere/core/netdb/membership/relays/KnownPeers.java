@@ -112,12 +112,6 @@ public final class KnownPeers {
                 .toList());
     }
 
-    /** The introducers in random order. If there are too few, floodfills from the first answers precede them. */
-    List<Contact> toJoinBy(int wanted) {
-        List<Contact> named = introducers.size() < wanted ? floodfills(wanted + 1) : List.of();
-        return Stream.concat(named.stream(), shuffled(introducers).stream()).toList();
-    }
-
     /**
      * Random floodfills, to check what others have said. Introducers come last, since whoever knows them can tell them
      * all the same story. But not if that would leave the last word to a few others, who may be hostile.

@@ -58,7 +58,7 @@ public final class RecordTarget implements Target {
                                         new FreshnessSignature(new BlindedKey(key), Slot.SOLE, 0, 0, key), ciphertext));
             }
             default -> {
-                var reassembly = new Reassembly(clock.timers);
+                var reassembly = new RecordReassembly(clock.timers);
                 while (in.hasMore()) reassembly.add(in.below(2), new WireReader(in.chunk(255)));
             }
         }

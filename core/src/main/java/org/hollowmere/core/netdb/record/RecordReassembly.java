@@ -7,12 +7,12 @@ import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /** Incomplete messages from untrusted senders. When the table is full, the oldest is dropped. */
-public final class Reassembly {
+public final class RecordReassembly {
     private static final int MAX_INCOMPLETE = 1024;
 
     private final ExpiringMap<Long, Parts> incomplete;
 
-    public Reassembly(Timers timers) {
+    public RecordReassembly(Timers timers) {
         incomplete = new ExpiringMap<>(timers, 5_000, MAX_INCOMPLETE);
     }
 

@@ -42,7 +42,7 @@ import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
 
 /** Brings a {@link RosterFile} and the hosts up to date with each other. It needs no root key. */
-public final class Publication implements AutoCloseable {
+public final class RosterPublication implements AutoCloseable {
     /**
      * What the administrator has asked for.
      *
@@ -70,7 +70,7 @@ public final class Publication implements AutoCloseable {
     private final GroupClient group;
     private final Timeouts timeouts;
 
-    private Publication(RpcTransport network, NewsroomId newsroom, List<Address> hosts) {
+    private RosterPublication(RpcTransport network, NewsroomId newsroom, List<Address> hosts) {
         records = new Records(newsroom);
         group = new GroupClient(network, records, View.empty(newsroom.group()), hosts);
         timeouts = network.timeouts();
@@ -85,7 +85,7 @@ public final class Publication implements AutoCloseable {
                 throw new Problem("That invitation is another newsroom's.", "Give the newest one of this newsroom.");
             hosts.addAll(newer.hosts());
         }
-        try (var publication = new Publication(network, file.roster().newsroom(), hosts)) {
+        try (var publication = new RosterPublication(network, file.roster().newsroom(), hosts)) {
             return publication.publish(path, file, options.acceptLoss);
         } catch (IOException _) {
             throw Text.problem("no_network");
@@ -95,7 +95,7 @@ public final class Publication implements AutoCloseable {
     /** Saves the hosts' roster, for a folder that has only the root key. */
     public static RosterFile fetch(Path path, RpcTransport network, Invitation invitation) throws Problem {
         RosterFile file;
-        try (var publication = new Publication(network, invitation.newsroom(), invitation.hosts())) {
+        try (var publication = new RosterPublication(network, invitation.newsroom(), invitation.hosts())) {
             Reading theirs = publication.read();
             if (!theirs.quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)) throw Opening.whyClosed(theirs.quorum);
             Roster roster = Roster.of(invitation.newsroom(), theirs.entries)
