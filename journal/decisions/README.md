@@ -107,6 +107,7 @@ Written by `scripts/journal-index`.
 - [Rent for reservations](tunnel-rent.md)
 - [Rings: keeping a peer from feeling for guards](tunnel-rings.md)
 - [Starting up among relays that drop](tunnel-silent-guards.md)
+- [Which hand-written twins stay](twins-that-stay.md)
 - [Wide inbound tunnels that are never published](unpublished-tunnels-for-transfers.md)
 - [What an ordinary router spends, and where a third of its bytes went](upkeep.md)
 - [Finding out what the uplink carries](uplink-capacity.md)
