@@ -56,7 +56,7 @@ def claim(promise: str, story: str, truth: object, what: str, *evidence: object)
 
 def note_error(where: object, error: BaseException) -> None:
     """The harness itself could not go on, so the run is incomplete."""
-    trace = " ".join("".join(traceback.format_exception(error, limit=-2)).split())
+    trace = " ".join("".join(traceback.format_exception(error, limit=-2, chain=False)).split())
     note("checker_error", what=f"{where}: {trace[-700:]}")
 
 

@@ -43,6 +43,7 @@ def run_plans(suite: Suite, plans: list[str], given: list[str]) -> int:
         print(f"SKIPPED: {suite.name} needs a namespace in which this works: {suite.probe}")
         return KEPT if suite.unisolated is Unisolated.IS_SKIPPED else INCOMPLETE
     out = Path(args.out or tempfile.mkdtemp(prefix=f"hollowmere-{suite.name}-")).resolve()
+    out.mkdir(parents=True, exist_ok=True)
     runs = {f"{plan}-{seed}": (plan, seed) for seed in range(args.seed, args.seed + args.rounds) for plan in plans}
     if taken := [name for name in runs if (out / name).exists()]:
         print(f"{out} already has {', '.join(taken)}. Choose another folder or seed.")
@@ -63,12 +64,14 @@ def run_plans(suite: Suite, plans: list[str], given: list[str]) -> int:
             shutil.rmtree(folder, ignore_errors=True)
         return verdict
 
-    with ThreadPoolExecutor(args.jobs) as pool:
-        started = {}
+    pool, started = ThreadPoolExecutor(args.jobs), {}
+    try:
         for n, (name, run) in enumerate(runs.items()):
             time.sleep(suite.stagger_s * (0 < n < args.jobs))
             started[name] = pool.submit(run_one, *run)
-    status = report(suite, {name: job.result() for name, job in started.items()})
+        status = report(suite, {name: job.result() for name, job in started.items()})
+    finally:
+        pool.shutdown(cancel_futures=True)  # So that Ctrl-C starts no more plans.
     if any(out.iterdir()):
         print("The records are in", out)
     else:
