@@ -15,6 +15,7 @@ Written by `scripts/journal-index`.
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
+- [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)

@@ -78,7 +78,7 @@ Stricter for the router's plans: a late message is excused by its `deadline` onl
 a destination whose application has gone must vanish; `waiting_for` must be a documented value; a stream must arrive as one stream; `send-unanswered` applies; and memory counts swap.
 Stricter for the audit's: a crash no longer excuses mail that comes back after its `ack`; a new reader may not be told the same version again; a reader that has stopped reading may not be hung up on; and `as`, `storage` and a name's address are judged.
 
-**One condition is wider.** An `ack` now also covers earlier messages that were shown on the same connection and stream, as the socket's manual says and the audit assumed. The router's workload acknowledges every message in order, so there it changes nothing.
+The audit let an `ack` cover earlier messages of its stream. That now holds only for its slow readers, which acknowledge out of order. The first version allowed it for all, and the mutations below showed that this was weaker.
 
 ## The first newsroom checker's rules
 
@@ -145,3 +145,19 @@ It breaks in one old history: [a tip became provisional without a warning](../bu
 | 4 of the audit's, converted by a script | 1 | all, with the same counts of undisturbed messages and the same times for restarts |
 
 No history of the first newsroom checker was left to compare.
+
+Real histories were also changed in one place at random, by dropping, repeating or delaying a line or altering a field, and given to both judges.
+
+| history | mutations | both object | only the new | only the old |
+| --- | --- | --- | --- | --- |
+| the audit's `short` | 694 | 185 | 25 | 0 |
+| the router's `storm` | 730 | 240 | 13 | 3, all for the `ack` above, which is mended |
+| the newsroom's `load2` | 325 | 28 | 1 | 0 |
+
+## Restored and added afterwards
+
+- **T19 and T54** again make [the claims of 179b17f6](../bugs/store-gave-up-two-claims.md), and break. Beside them, T19's weaker claim now also accepts a confirmed tip.
+- **R72** has a rule and the plan `slow-hosts`.
+- **"A reply may be waiting"** must come with "there may be more", never with "No reply is waiting", and must be gone at the end. It excuses nothing by itself.
+- **A changed story.** `two_hosts_one_down_one_restarted` required one tip to be both refused (T57) and sent (T20). [The product now refuses](../bugs/tip-sealed-on-one-hosts-word.md).
+  Its two claims of T20 became two of T57: the source is told why nothing was sent, and the tip never arrives. `three_hosts_one_down_both_restarted` still makes both claims of T20.

@@ -4,7 +4,16 @@ from typing import Any
 
 from common.suite import Forgery, Line, Sample, line
 from newsroom.record import DESKS, VISITOR
-from newsroom.sentences import FILES_LOST, MAYBE_MORE, NOTHING_STORED, REPLY_KEPT, STORED_COUNT, TIP_COUNT
+from newsroom.sentences import (
+    FILES_LOST,
+    MAYBE_MORE,
+    NO_REPLY,
+    NOTHING_STORED,
+    REPLY_KEPT,
+    REPLY_WITHHELD,
+    STORED_COUNT,
+    TIP_COUNT,
+)
 
 Changes = dict[str, Line | None]
 FILE = ["f", "1"]
@@ -91,6 +100,9 @@ FORGERIES: list[tuple[str, Forgery]] = [
     ("T46 source-wrote-to-disk", {"end": dict(home=[".cache"])}),
     ("T50 story: a claim", {"claim": dict(kept=False)}),
     ("T55 lost", {"last read": dict(rows=[REPLY, HELD]), "cut": line("fault", 44, what="blackout", since=43)}),
+    ("T10 withheld-reply-called-absent", {"visit": dict(err=REPLY_WITHHELD)}),
+    ("T10 withheld-reply-called-absent", {"visit": dict(err=f"{REPLY_WITHHELD}, {MAYBE_MORE}. {NO_REPLY}.")}),
+    ("T17 never-recovered", {"last visit": dict(err=REPLY_WITHHELD)}),
 ]
 
 LOAD_SAMPLE = Sample(CORRECT, FORGERIES)

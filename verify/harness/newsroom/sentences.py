@@ -16,6 +16,7 @@ REPLY_KEPT = "it has been kept, and will be sent whenever this desk fetches"
 REPLY_PENDING, DELETE_PENDING = "not yet on two hosts", "confirmed a deletion"
 
 NOTHING_STORED, REPLY_CAN_BE_LOST = "Nothing is stored", "A reply can be lost"
+REPLY_WITHHELD, NO_REPLY = "A reply may be waiting", "No reply is waiting"
 TIP_COUNT, STORED_COUNT = "known to have reached the newsroom’s servers: ", "Still stored there, with any files: "
 ERASED_HERE, ERASED_ON_HOSTS = "erased from this computer", "The hosts have erased it too"
 NOTHING_DELETED, REPLIES_HIDDEN = "so nothing was deleted", "Some replies are not shown"

@@ -99,6 +99,7 @@ SUITE = Suite(
     _play,
     dict.fromkeys(["calendar", "hosts", "hostile", "load3", "load2", "roster", "pages", "desks"], ""),
     {
+        "hostile-of-two": "",
         "crowd": "",
         "power": "--nemesis blackout",
         **dict.fromkeys(["rounds2", "rounds3"], "--seconds 240"),

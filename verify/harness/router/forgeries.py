@@ -104,6 +104,11 @@ FORGERIES: dict[str, Forgery] = {
         got(83, "c/0"),
         lapse("stopped-clocks", 20, 82),
     ],
+    "R72 stored-late-at-hosts": [
+        line("hosts", 0, routers=[1, 2, 3]),
+        *(lapse("slow-disk", 15, 95, host) for host in (1, 2, 3)),
+        *(send(20, "c/0", "box10"), fail(72, "c/0"), got(96, "c/0", "box10")),
+    ],
     "R32 expired-lease": [lookup(60, expires=59_000)],
     "R33 stale-version": [lookup(60, version=4)],
     "R34 version-fell": [event("published", 20, 2, dest="plain10", version=4)],

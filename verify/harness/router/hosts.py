@@ -17,7 +17,7 @@ async def operate(*words: object) -> str:
 
 async def plan_hosts() -> None:
     """Before the routers start."""
-    if not args.hosts and not re.search(TAKE_DISKS, args.nemesis):
+    if not args.hosts and not re.search(TAKE_DISKS + "|slow-hosts", args.nemesis):
         return
     run.hosts = run.relays[-3:]
     await operate("found", "--wait-minutes", 0, "--bootstrap", args.out / "bootstrap")

@@ -88,7 +88,7 @@ class RouterRecord(Record):
 
     def _find_closures(self) -> None:
         """When two hosts were out together. One that has restarted is out until all have been up for RESTART_S."""
-        faults = [s for n in self.hosts for s in self.during(OUT, n, 0, self.end.t) if s.router == n]
+        faults = [s for n in self.hosts for s in self.during(OUT + "slow-disk", n, 0, self.end.t) if s.router == n]
 
         def back_at(fault: Entry) -> Any:
             back = fault.t + RESTART_S
@@ -108,11 +108,13 @@ class RouterRecord(Record):
         return send.by, send.to, send.key or send.msg
 
     def acks(self, msg: str) -> Iterator[Entry]:
-        """Those that cover a message after it was shown: its own, and later ones on that connection and stream."""
+        """Those that cover a message after it was shown: its own, and any later one of a `slow` reader."""
         for got in self.gots.get(msg, ()):
             acks = self._acks[got.conn, got.stream]
             first = bisect.bisect_left(acks, got.seq, key=lambda a: int(a.seq))
-            yield from (acks[n] for n in range(first, len(acks)) if acks[n].asked >= got.t)
+            slow = self.sessions.get(got.conn, Entry()).behaviour == "slow"  # Only it acknowledges out of order.
+            end = len(acks) if slow else bisect.bisect_right(acks, got.seq, key=lambda a: int(a.seq))
+            yield from (acks[n] for n in range(first, end) if acks[n].asked >= got.t)
 
     def has_hosts(self, dest: str | None) -> bool:
         return bool(self.hosts) and (dest or "").startswith(("box", "vault-hosted"))

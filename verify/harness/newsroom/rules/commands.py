@@ -16,6 +16,7 @@ from newsroom.sentences import (
     NOT_A_READER,
     PASSING,
     REPLIES_HIDDEN,
+    REPLY_WITHHELD,
     WRONG_DATE,
 )
 
@@ -85,7 +86,7 @@ def alarms_are_true(h: NewsroomRecord) -> Cases:
 @loaded("T17 never-recovered")
 def warnings_clear(h: NewsroomRecord) -> Cases:
     # The other loads fill the hosts, and lose the only copy of some files.
-    passing = PASSING + (*FILES_MISSING, HOSTS_FILLING) * h.in_rounds
+    passing = (*PASSING, REPLY_WITHHELD) + (*FILES_MISSING, HOSTS_FILLING) * h.in_rounds
     for e in (e for e in h.commands if e.last and e.who != h.visitor):
         if e.kind == "send":
             yield h.safe[e.msg] < NEVER, e, "has no two receipts"

@@ -15,10 +15,12 @@ from newsroom.sentences import (
     LOST_LETTERS,
     MAY_HAVE_ARRIVED,
     MAYBE_MORE,
+    NO_REPLY,
     NOT_SENT,
     NOTHING_STORED,
     NOTICE,
     REPLY_KEPT,
+    REPLY_WITHHELD,
     STORED_COUNT,
     TIP_COUNT,
 )
@@ -102,6 +104,16 @@ def what_is_missing_is_warned_of(h: NewsroomRecord) -> Cases:
             yield "T9 missing-without-warning" if e.kind == "list" else "T10 missing-without-warning", seen, w, e
         if seen and w.files and not says(e, *FILES_MISSING) and (e.held is not None or not warned):
             yield "T2 files-missing-without-warning", len(seen[-1].files) == len(w.files), w, e
+
+
+@rule("T10 withheld-reply-called-absent")
+def a_reply_that_is_held_back_is_not_denied(h: NewsroomRecord) -> Cases:
+    """So that sentence excuses nothing by itself: it must come with the warning that does."""
+    return (
+        (says(e, MAYBE_MORE) and not says(e, NO_REPLY), e)
+        for e in h.of["replies"]
+        if not e.code and says(e, REPLY_WITHHELD)
+    )
 
 
 @loaded("T10 nothing-stored-is-false", "T11 wrong-count")

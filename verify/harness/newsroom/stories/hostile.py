@@ -1,5 +1,6 @@
 """One host runs an altered program, which keeps all that it is sent, and tells the lies of the lab's `LyingHost`."""
 
+import functools
 from asyncio import sleep
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -9,10 +10,22 @@ from newsroom.files import file_of
 from newsroom.room import Room
 from newsroom.routers import Router
 from newsroom.sentences import FILES_LOST, MAY_HAVE_LOST
-from newsroom.story import first_thread, story, warned
+from newsroom.story import STORIES, Story, first_thread, story, warned
 
 
-async def open_with_a_liar(room: Room, hosts: int = 3, desks: Sequence[str] = ("Ada",)) -> list[Router]:
+def among_three_and_two(tell: Story) -> Story:
+    """The plan `hostile` tells it with three hosts, and `hostile-of-two` with two."""
+
+    @functools.wraps(tell)
+    async def with_three(room: Room) -> None:
+        room.size = 3
+        await tell(room)
+
+    STORIES[tell.__name__ + "_of_two"] = "hostile-of-two", tell
+    return story("hostile")(with_three)
+
+
+async def open_with_a_liar(room: Room, hosts: int = 0, desks: Sequence[str] = ("Ada",)) -> list[Router]:
     """The liar comes first, and is honest until it is told otherwise.
 
     Closing the room searches all that it was sent."""
@@ -59,22 +72,22 @@ async def converse_through(room: Room, *rounds: list[str]) -> None:
         room.claim("T54", not inbox.says(MAY_HAVE_LOST, FILES_LOST), f"{lies} raises no warning of loss", inbox)
 
 
-@story("hostile")
+@among_three_and_two
 async def a_host_alters_and_repeats_answers(room: Room) -> None:
     await converse_through(room, ["FLIPPED_BIT"], ["LAST_ANSWER"], ["FIRST_ANSWER"])
 
 
-@story("hostile")
+@among_three_and_two
 async def a_host_signs_for_mail_and_denies_it(room: Room) -> None:
     await converse_through(room, ["FALSE_RECEIPT"], ["DENIAL"], ["FALSE_RESTART"])
 
 
-@story("hostile")
+@among_three_and_two
 async def a_host_answers_at_the_last_moment(room: Room) -> None:
     await converse_through(room, ["DELAY"])
 
 
-@story("hostile")
+@among_three_and_two
 async def a_host_lists_nothing_or_for_ever(room: Room) -> None:
     await converse_through(room, ["HIDING"], ["ENDLESS_LISTING"])
 
@@ -94,7 +107,7 @@ async def one_of_only_two_hosts_lies(room: Room) -> None:
     room.claim("T54", all(whole(inbox, tip) for tip in tips), "all that was called sent arrives", inbox)
 
 
-@story("hostile")
+@among_three_and_two
 async def a_host_keeps_what_was_deleted(room: Room) -> None:
     liar, *_ = await open_with_a_liar(room, desks=("Ada", "Ben"))
     tip = await room.sent("s")
@@ -107,7 +120,7 @@ async def a_host_keeps_what_was_deleted(room: Room) -> None:
         room.claim("T54", not erased.code and not inbox.row(tip.msg), f"{who} is not served it again", erased, inbox)
 
 
-@story("hostile")
+@among_three_and_two
 async def a_host_shows_an_old_roster(room: Room) -> None:
     liar, *honest = await open_with_a_liar(room, desks=("Ada", "Ben"))
     await room.sent("s")
@@ -116,10 +129,11 @@ async def a_host_shows_an_old_roster(room: Room) -> None:
     lie(liar, "FIRST_ANSWER")
     both = await room.send("t")
     room.claim("T54", not both.code and both.rows[-1]["readers"] == ["Ada"], "the newer roster wins", both)
-    honest[0].pause()
-    two = await room.send("v")
-    room.claim("T54", two.code or two.rows[-1]["readers"] == ["Ada"], "and so it does beside one honest host", two)
-    honest[1].pause()
+    for host in honest[:-1]:
+        host.pause()
+        two = await room.send("v")
+        room.claim("T54", two.code or two.rows[-1]["readers"] == ["Ada"], "and so it does beside one honest host", two)
+    honest[-1].pause()
     alone = await room.send("u")
     for host in honest:
         host.resume()
@@ -133,7 +147,7 @@ async def a_host_shows_an_old_roster(room: Room) -> None:
 
 @story("hostile")
 async def a_host_hides_that_the_others_lost_mail(room: Room) -> None:
-    liar, *honest = await open_with_a_liar(room)
+    liar, *honest = await open_with_a_liar(room, hosts=3)
     await room.desk("list", "Ada")
     old = [host.snapshot() for host in room.hosts]
     tip = await room.sent("s")

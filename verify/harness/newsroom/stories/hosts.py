@@ -88,7 +88,9 @@ async def three_hosts_one_down_others_restart(room: Room) -> None:
         await sleep(40)
         tips.append(tip := await room.send("s", file_of(300_000)))
         inbox = await room.inbox("Ada")
-        room.claim("T19", on_two_disks(tip), f"when {who} restarted, a source writes and is told what is known", tip)
+        sure = confirmed(tip) and not tip.rows[-1]["provisional"]
+        room.claim("T19", sure, f"when {who} restarted, a tip is confirmed", tip)
+        room.claim("T19", sure or on_two_disks(tip), f"when {who} restarted, a source is told what is known", tip)
         room.claim("T19", whole(inbox, tip), f"when {who} restarted, a desk reads", tip, inbox)
         room.claim("T9", warned(inbox), "and is told that there may be more", inbox)
     three.start()

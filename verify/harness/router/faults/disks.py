@@ -65,6 +65,18 @@ async def slow_disk() -> None:
 
 
 @nemesis
+async def slow_hosts() -> None:
+    """No host's syncs end, for longer than a message may wait."""
+    with reserve(run.hosts), span("slow-disk", *run.hosts):
+        for host in run.hosts:
+            host.knobs[SLOW] = 1
+        await sleep(80)
+        for host in run.hosts:
+            host.knobs[SLOW] = 0
+    await sleep(10)
+
+
+@nemesis
 async def full_disk() -> None:
     with reserve([end := run.ends[0]]), span("full", end):
         fill(end.dir)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from common.history import Entry
 from common.record import index
 from common.rules import Cases
-from router.record import RouterRecord, everywhere, home, mailbox, rule
+from router.record import OUTCOME_S, RouterRecord, everywhere, home, mailbox, rule
 
 FORGETS = "R30 old-disk-forgets"
 rule.facts("R23 acked-mail-on-disk", "R26 full-mailbox", "R27 mailbox-stays-up", "R28 one-reader")
@@ -59,6 +59,14 @@ def key_is_stored_once(h: RouterRecord) -> Cases:
         last = h.gots[copies[-1].msg][0]
         old = h.during("amnesia", last.router, min(s.asked for s in copies), last.t)
         yield FORGETS if old else "R25 key-stored-twice", excused, *copies, "have one key"
+
+
+@rule("R72 stored-late-at-hosts")
+def hosts_store_nothing_late(h: RouterRecord) -> Cases:
+    """If no host could finish a sync in a message's 60 s, its reader must never see it."""
+    for s in (s for s in h.accepted if h.has_hosts(s.to)):
+        if all(h.throughout("down pause slow-disk", host, s.asked - 1, s.t + OUTCOME_S + 1) for host in h.hosts):
+            yield s.msg not in h.gots, s, s.last, *h.gots.get(s.msg, ())
 
 
 def _repeats(h: RouterRecord) -> Iterator[tuple[Entry, Entry, Entry]]:
