@@ -83,7 +83,11 @@ class WatchTest {
         write(burst);
 
         var ids = new ArrayList<RecordId>();
-        while (ids.size() < burst.size()) nextOf(0).entries().forEach(it -> ids.add(it.id()));
+        while (ids.size() < burst.size()) {
+            Watch.News news = nextOf(0);
+            news.entries().forEach(it -> ids.add(it.id()));
+            ids.addAll(news.omitted());
+        }
 
         assertThat(ids)
                 .isEqualTo(group.host(0).read(disk -> disk.list(BOX, 1, 999)).stream()

@@ -150,6 +150,10 @@ final class ListenCommand extends ClientCommand {
         String replyTo = router.replyTo(message);
         if (replyTo != null) line.put("reply_to", replyTo);
         String heading = "From " + message.from() + (message.again() ? " (possibly a duplicate):" : ":");
+        if (router.followsGap(message)) {
+            line.put("gap", true);
+            heading = "Earlier messages from this sender have expired unread, or are lost.\n" + heading;
+        }
         output.show(line, heading + "\n" + harmless(message.data()));
     }
 }

@@ -18,6 +18,7 @@ import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.rpc.RpcTransport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -192,27 +193,37 @@ final class MailHostsCommand {
             throws Problem {
         var tokens = new ArrayList<Map<String, Object>>();
         for (GroupFolder.Tenant tenant : report.hosts().isEmpty() ? List.<GroupFolder.Tenant>of() : group.tenants()) {
-            long bytes = report.hosts().values().stream()
-                    .mapToLong(host -> host.accounts().getOrDefault(tenant.account(), 0L))
-                    .max()
-                    .orElse(0);
+            long bytes = bytesOf(tenant.account(), report);
+            long inDrops = tenant.dropAccounts().stream()
+                    .mapToLong(it -> bytesOf(it, report))
+                    .sum();
             tokens.add(Json.object(
                     "name",
                     tenant.name(),
                     "bytes",
                     bytes,
+                    "drop_bytes",
+                    inDrops,
                     "quota",
                     tenant.quotaBytes(),
                     "revoked",
                     tenant.isRevoked()));
-            text.add("Token %s: %d of %d MiB%s"
+            text.add("Token %s: %d of %d MiB, and %d in drops%s"
                     .formatted(
                             tenant.name(),
                             Math.ceilDiv(bytes, 1 << 20),
                             tenant.quotaBytes() >> 20,
+                            Math.ceilDiv(inDrops, 1 << 20),
                             tenant.isRevoked() ? ", revoked" : ""));
         }
         return tokens;
+    }
+
+    private static long bytesOf(Tag account, Operator.Report report) {
+        return report.hosts().values().stream()
+                .mapToLong(host -> host.accounts().getOrDefault(account, 0L))
+                .max()
+                .orElse(0);
     }
 
     private static <T> T online(GroupFolder group, JoinOptions join, Errand<T> errand) throws Problem {

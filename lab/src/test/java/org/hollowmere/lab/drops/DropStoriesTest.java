@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
@@ -275,7 +276,7 @@ class DropStoriesTest {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
             DropAddress drop = owner.address();
-            var courier = new Courier(world.client().network(), drop, View.empty(drop.group()));
+            var courier = new Courier(world.client().network(), drop, View.empty(drop.group()), new Semaphore(1));
             Seed keys = Seed.generate(world.random);
             var letters = new ArrayList<Entry>();
             Optional<Position> previous = Optional.empty();
@@ -363,6 +364,39 @@ class DropStoriesTest {
                 world.hosts.forEach(World.Host::start);
                 world.awaitAllServing();
             }
+        });
+    }
+
+    @Test
+    void aLetterThatReachedOneHostIsShownOnlyOnceItIsOnTwo() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("s", owner.address());
+            world.sleep(20);
+            SimMachine only = world.hosts.getFirst().machine;
+            var _ = world.cut(only, it -> it != sender.machine && it != owner.machine);
+            var _ = world.cut(sender.machine, it -> it != only);
+            Runnable mend = world.cut(owner.machine, it -> it == world.hosts.getLast().machine);
+            sender.send("s", owner.address());
+            world.await("the letter", () -> owner.read.size() == 2);
+            only.kill();
+            mend.run();
+
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/0", "s/1");
+        });
+    }
+
+    @Test
+    void anOwnerKeepsUpWithMoreLettersThanHostsPush() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            List<Sender> senders = List.of(new Sender(world), new Sender(world), new Sender(world));
+            world.sleep(20);
+            for (int i = 0; i < 2000; i++, world.sleep(0.01)) senders.get(i % 3).send("stream " + i, drop);
+
+            assertThat(world.await("them all", () -> owner.read.size() == 2000)).isLessThan(10 * ROUND_TRIP);
         });
     }
 

@@ -36,7 +36,7 @@ public final class Watch implements AutoCloseable {
      * One answer of one host.
      *
      * @param entries verified, in the order in which that host has stored them. The other hosts will give them too.
-     * @param omitted the ids of records that were too long to be given, on that host's word
+     * @param omitted the ids of records that it had no room to give, on that host's word
      * @param mayHaveMissed the watch at that host has just begun
      */
     public record News(Address host, List<Entry> entries, List<RecordId> omitted, boolean mayHaveMissed) {}

@@ -25,10 +25,10 @@ import org.hollowmere.store.wire.Suite;
 public record Reads(Shelf shelf) {
     /** A response ends with the record that passes this, since strangers share little memory for responses. */
     private static final int RESPONSE_BYTES = 256 << 10;
-    /** With so many lines and a view, what a watch brings is still a short response. */
+    /** With a view and some dozens of lines, it is a short response. The rest are named, so that a watch keeps up. */
     private static final int PUSHED_BYTES = 12 << 10;
 
-    private static final int PUSHED_LINES = 32;
+    private static final int PUSHED_LINES = 512;
 
     public List<Holding> check(List<RecordId> ids) throws IOException {
         return check(ids, false);
@@ -90,7 +90,8 @@ public record Reads(Shelf shelf) {
             List<Listed> found = table.list(selection, after.position(), PUSHED_LINES);
             List<Listed> lines = inline(table, found.stream().map(Listed::id).toList(), 0, PUSHED_BYTES);
             lines.replaceAll(it -> it.bytes().length > PUSHED_BYTES ? it.withoutBytes() : it);
-            boolean more = lines.size() < found.size() || found.size() == PUSHED_LINES;
+            lines.addAll(found.subList(lines.size(), found.size()));
+            boolean more = found.size() == PUSHED_LINES;
             return new Response.Listing(
                     lines, more ? new Place(end.log(), lines.getLast().position()) : end, more);
         });

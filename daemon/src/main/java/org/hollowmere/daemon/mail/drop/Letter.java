@@ -38,6 +38,9 @@ public record Letter(
     private static final int VERSION = 1;
     private static final long MAX_SEQ = 1L << 53;
     private static final int PADDED_TO = 256;
+    /** Twice as long as any letter is without an outcome. */
+    private static final int UNSETTLED_SECONDS = 120;
+
     private static final String SENDER = "drop sender";
 
     /** The sender's own drop, and a pass for it. */
@@ -103,6 +106,11 @@ public record Letter(
             throw new Malformed("it asks for answers to somebody else's drop");
         if (letter.previous.filter(it -> it.compareTo(envelope.position()) >= 0).isPresent())
             throw new Malformed("it follows a later letter");
+        // Such a letter could wait for a month, and keep its room, behind one that it dates before a break.
+        if (!letter.isPreviousStored
+                && letter.previous
+                        .filter(it -> envelope.position().began() - it.began() > UNSETTLED_SECONDS)
+                        .isPresent()) throw new Malformed("it follows a letter that had failed");
         return new Opened(from, letter);
     }
 

@@ -1,7 +1,5 @@
 package org.hollowmere.daemon.mail.hosts;
 
-import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,44 +27,40 @@ import org.hollowmere.daemon.mail.drop.Letter;
 import org.hollowmere.daemon.mail.hosts.LetterFates.Fate;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Slice;
-import org.hollowmere.store.client.Watch;
 import org.hollowmere.store.platform.Days;
-import org.hollowmere.store.platform.Futures;
-import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a drop. What counts is a scan of two hosts, which gives letters in the order of their times. A letter that one host has
- * pushed is taken on its word only if it is too new for any ack of it to have been forgotten, and its predecessor has been
+ * Reads a drop. What counts is a scan of two hosts, which gives letters in the order of their times. A letter that two hosts have
+ * pushed is taken on their word only if it is too new for any ack of it to have been forgotten, and its predecessor has been
  * taken. Any other only says where to scan from. The argument is verify/models/drop.pml.
  */
-final class DropWalk implements Drop.Walk {
+final class DropWalk implements Drop.Walk, DropWatch.Listener {
     /** After this, no host admits a letter. */
     private static final long SETTLED_MILLIS = DropPolicy.LATEST_MILLIS + 20_000;
 
     private static final long FRESH_MILLIS = 60_000;
-    /** For what no host has pushed, and for letters that wait for a host to come back. */
-    private static final Duration POLL_PERIOD = Duration.ofMinutes(5);
 
-    private static final int MAX_PUSHED = 256;
+    private static final int MAX_PUSHED = 8192;
+    private static final int MAX_PUSHED_BODIES = 256;
     private static final int MAX_AWAITED = 1024;
     private static final Position NOWHERE = new Position(0xffff_ffffL, -1, -1);
 
     /** @param opened null if it is no letter to this drop's owner */
-    private record Candidate(Position position, boolean isPaid, Letter.@Nullable Opened opened) {
+    private record Candidate(Position position, Entry entry, Letter.@Nullable Opened opened) {
         Optional<Position> previous() {
             return opened == null ? Optional.empty() : opened.letter().previous();
         }
     }
 
-    /** @param entry null if it was too long to be pushed */
     private record Pushed(Position position, @Nullable Entry entry) {}
 
     private static final class Scan {
         final Position from;
+        final Position upTo;
         final long beganAt;
         Position after;
         boolean hasTaken;
@@ -73,7 +68,8 @@ final class DropWalk implements Drop.Walk {
         /** The first letter that a host was found to have after the scan had passed its place. */
         Position overlooked = NOWHERE;
 
-        Scan(Position from, long beganAt) {
+        Scan(Position from, Position upTo, long beganAt) {
+            this.upTo = upTo;
             this.from = from;
             this.beganAt = beganAt;
             after = from.withCount(from.count() == 0 ? 0 : from.count() - 1);
@@ -87,6 +83,7 @@ final class DropWalk implements Drop.Walk {
     private final Queue<Pushed> pushed = new ArrayBlockingQueue<>(MAX_PUSHED);
     private final AtomicReference<Position> scanFrom = new AtomicReference<>(Position.START);
     private final AtomicBoolean wantsPoll = new AtomicBoolean();
+
     /** The predecessors for which letters wait. Past its bound, those wait for the next poll. */
     private final Set<Position> awaited = new HashSet<>();
 
@@ -95,7 +92,7 @@ final class DropWalk implements Drop.Walk {
     private volatile long wholeUpTo;
 
     private volatile Position firstWaiting = NOWHERE;
-    private volatile @Nullable Watch watch;
+    private volatile @Nullable DropWatch watch;
 
     DropWalk(HostCalls hosts, HostedDrop drop, DropSecrets secrets, byte[] credential) {
         this.hosts = hosts;
@@ -109,19 +106,9 @@ final class DropWalk implements Drop.Walk {
         if (scan == null && pushed.isEmpty() && !wantsPoll.get() && NOWHERE.equals(scanFrom.get())) return false;
         long now = hosts.networkTime();
         var toWrite = new ArrayList<Entry>();
-        if (scan == null) {
-            if (wantsPoll.getAndSet(false)) scanFrom(new Position(wholeUpTo / 1000, 0, 0));
-            for (int left = pushed.size(); left > 0; left--, pushed.remove())
-                onPushed(pushed.element(), now, sink, toWrite);
-            Position from = scanFrom.getAndSet(NOWHERE);
-            if (from.compareTo(firstWaiting) <= 0 && !from.equals(NOWHERE)) {
-                firstWaiting = NOWHERE;
-                awaited.clear();
-            }
-            if (!from.equals(NOWHERE)) scan = new Scan(from, now);
-        } else {
-            readPage(scan, now, sink, toWrite);
-        }
+        if (scan == null) takePushed(now, sink, toWrite);
+        else readPage(scan, now, sink, toWrite);
+        while (!pushed.isEmpty() && sink.has(pushed.element().position)) pushed.remove();
         if (!toWrite.isEmpty()) {
             var _ = Background.start(() -> hosts.write(toWrite));
         }
@@ -136,25 +123,9 @@ final class DropWalk implements Drop.Walk {
 
     @Override
     public void follow(Runnable onNews) {
-        Watch begun = hosts.watch(
-                Selection.of(
-                        List.of(DropFormat.PAID, DropFormat.FREE),
-                        List.of(secrets.key().letters())),
-                credential);
-        watch = begun;
-        Platform.current().start(() -> {
-            try {
-                for (long polledAt = Platform.current().nanoTime(); watch != null && !hosts.isClosed(); onNews.run()) {
-                    begun.next(POLL_PERIOD).ifPresent(this::onNews);
-                    if (watch == null || !Futures.hasPassed(POLL_PERIOD, polledAt)) continue;
-                    polledAt = Platform.current().nanoTime();
-                    poll();
-                }
-            } catch (InterruptedIOException _) {
-                // The process is ending.
-            }
-            begun.close();
-        });
+        Selection letters = Selection.of(
+                List.of(DropFormat.PAID, DropFormat.FREE), List.of(secrets.key().letters()));
+        watch = new DropWatch(hosts.watch(letters, credential), this, onNews);
     }
 
     @Override
@@ -164,38 +135,48 @@ final class DropWalk implements Drop.Walk {
 
     @Override
     public void close() {
-        Watch ended = watch;
-        watch = null;
-        if (ended != null) ended.close();
+        if (watch != null) watch.close();
     }
 
-    private void onNews(Watch.News news) {
-        if (news.mayHaveMissed()) wantsPoll.set(true);
-        news.omitted().forEach(id -> push(new Pushed(DropKey.positionOf(id), null)));
-        news.entries().forEach(letter -> push(new Pushed(DropKey.positionOf(letter.id()), letter)));
+    @Override
+    public void onPushed(Position position, @Nullable Entry letter) {
+        if (!pushed.offer(new Pushed(position, pushed.size() < MAX_PUSHED_BODIES ? letter : null))) scanFrom(position);
     }
 
-    private void push(Pushed letter) {
-        if (!pushed.offer(letter)) scanFrom(letter.position);
+    @Override
+    public void onMayHaveMissed() {
+        wantsPoll.set(true);
     }
 
     private void scanFrom(Position position) {
         scanFrom.accumulateAndGet(position, DropWalk::earlier);
     }
 
-    private void onPushed(Pushed news, long now, Drop.Sink sink, List<Entry> toWrite) throws StorageFailure {
-        Position position = news.position;
-        if (sink.has(position)) return;
-        // A scan that is due may have earlier mail.
-        boolean isFresh =
-                NOWHERE.equals(scanFrom.get()) && drop.isNew(position, now) && age(position, now) < FRESH_MILLIS;
-        Candidate letter = isFresh && news.entry != null ? open(news.entry) : null;
-        if (letter == null || letter.opened == null || !follows(letter, sink)) {
-            scanFrom(position);
-            return;
+    /** It then begins the scan that is due, if any. One that is only for pushed letters ends at the last of them. */
+    private void takePushed(long now, Drop.Sink sink, List<Entry> toWrite) throws StorageFailure {
+        if (wantsPoll.getAndSet(false)) scanFrom(new Position(wholeUpTo / 1000, 0, 0));
+        var untaken = new TreeSet<Position>();
+        List<Pushed> all = List.copyOf(pushed);
+        for (Pushed news : all) {
+            if (sink.has(news.position)) continue;
+            // A scan that is due may have earlier mail.
+            boolean isNext = untaken.isEmpty() && NOWHERE.equals(scanFrom.get());
+            boolean isFresh = drop.isNew(news.position, now) && age(news.position, now) < FRESH_MILLIS;
+            Candidate letter = isNext && isFresh && news.entry != null ? open(news.entry) : null;
+            if (letter != null && letter.opened != null && follows(letter, sink))
+                take(letter, false, now, sink, toWrite);
+            else untaken.add(news.position);
         }
-        take(letter, false, now, sink, toWrite);
-        if (awaited.remove(position)) scanFrom(position);
+        all.forEach(_ -> pushed.remove());
+
+        Position due = scanFrom.getAndSet(NOWHERE);
+        if (!due.equals(NOWHERE)) untaken.addAll(List.of(due, NOWHERE));
+        if (untaken.isEmpty()) return;
+        scan = new Scan(untaken.first(), untaken.last(), now);
+        if (scan.upTo.equals(NOWHERE) && scan.from.compareTo(firstWaiting) <= 0) {
+            firstWaiting = NOWHERE;
+            awaited.clear();
+        }
     }
 
     private void readPage(Scan at, long now, Drop.Sink sink, List<Entry> toWrite) throws StorageFailure {
@@ -220,6 +201,11 @@ final class DropWalk implements Drop.Walk {
         }
         Map<Position, Fate> fates =
                 new LetterFates(hosts, secrets.key()).of(List.copyOf(doubtful), it -> age(it, now) > SETTLED_MILLIS);
+        writeBack(letters.values().stream()
+                .filter(it -> fates.get(it.position) == Fate.ON_ONE_HOST)
+                .map(Candidate::entry)
+                .toList());
+        fates.replaceAll((_, fate) -> fate == Fate.ON_ONE_HOST ? Fate.HELD : fate);
         for (Candidate letter : letters.values()) {
             Fate own = fates.computeIfAbsent(letter.position, _ -> Fate.HELD);
             if (own == Fate.UNSURE) firstWaiting = earlier(firstWaiting, letter.position);
@@ -234,8 +220,14 @@ final class DropWalk implements Drop.Walk {
                 case WAIT -> await(letter, fates, at);
             }
         }
-        if (next.isPresent()) at.after = DropKey.positionOf(next.get());
-        else end(at);
+        at.after = next.map(DropKey::positionOf).orElse(NOWHERE);
+        if (at.after.compareTo(at.upTo) >= 0) end(at);
+    }
+
+    /** Hosts that have no room for them must not keep the drop from being read and emptied. */
+    private void writeBack(List<Entry> letters) throws StorageFailure {
+        if (!letters.isEmpty())
+            hosts.confirm(hosts.writeBack(letters, credential).answered());
     }
 
     private enum Verdict {
@@ -271,8 +263,9 @@ final class DropWalk implements Drop.Walk {
     }
 
     private void end(Scan ended) {
+        drop.openAgainAfterBreak();
         scan = null;
-        if (1000 * ended.from.began() + (ended.from.isInDrop() ? 1000 : 0) <= wholeUpTo)
+        if (ended.upTo.equals(NOWHERE) && 1000 * ended.from.began() + (ended.from.isInDrop() ? 1000 : 0) <= wholeUpTo)
             wholeUpTo = ended.beganAt - SETTLED_MILLIS;
         // A host that only claims to have a letter must not keep the reader scanning.
         if (!ended.overlooked.equals(NOWHERE) && (ended.hasTaken || ended.overlooked.compareTo(ended.from) < 0))
@@ -294,17 +287,18 @@ final class DropWalk implements Drop.Walk {
                 followsGap,
                 drop.isNew(candidate.position, now)));
         letter.replyTo()
-                .flatMap(it -> drop.passes().learn(it, candidate.isPaid))
+                .flatMap(it -> drop.passes().learn(it, candidate.entry.kind() == DropFormat.PAID))
                 .ifPresent(toWrite::add);
         if (scan != null) scan.hasTaken = true;
+        if (awaited.remove(candidate.position)) scanFrom(candidate.position);
     }
 
     private Candidate open(Entry entry) {
         Position position = DropKey.positionOf(entry.id());
         try {
-            return new Candidate(position, entry.kind() == DropFormat.PAID, secrets.open(Envelope.of(entry)));
+            return new Candidate(position, entry, secrets.open(Envelope.of(entry)));
         } catch (Malformed _) {
-            return new Candidate(position, true, null);
+            return new Candidate(position, entry, null);
         }
     }
 

@@ -13,6 +13,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.mail.drop.DropFormat;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.node.store.PrivateFiles;
@@ -34,7 +35,7 @@ import org.hollowmere.store.rpc.RpcTransport;
  * files, and the tokens that it has issued. Only the first cannot be made again.
  */
 public final class GroupFolder {
-    public record Tenant(String name, long quotaBytes, Tag account, boolean isRevoked) {}
+    public record Tenant(String name, long quotaBytes, Tag account, List<Tag> dropAccounts, boolean isRevoked) {}
 
     private static final String TOKEN_SUFFIX = ".token";
     private static final String REVOKED_SUFFIX = ".revoked";
@@ -161,6 +162,7 @@ public final class GroupFolder {
                         name,
                         grant.quotaBytes(),
                         MailFormat.account(grant.tenant(), true),
+                        List.of(DropPolicy.account(grant, DropFormat.PAID), DropPolicy.account(grant, DropFormat.FREE)),
                         Files.exists(tokenFile(name, REVOKED_SUFFIX))));
             }
             return tenants;

@@ -28,6 +28,8 @@ public final class HostedDrop implements Drop {
     /** By which two routers' clocks may differ. */
     private static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
 
+    private static final long REFUSED = -1;
+
     private final HostCalls hosts;
     private final Token token;
     private final DropSecrets secrets;
@@ -90,14 +92,20 @@ public final class HostedDrop implements Drop {
         return new DropWalk(hosts, this, secrets, credential);
     }
 
-    synchronized CompletableFuture<Long> beginOpening() {
+    /** It does not wait. One that was shut or refused stays so. */
+    synchronized void openAgainAfterBreak() {
+        if (opening == null || (!opening.isCompletedExceptionally() && opening.getNow(REFUSED) == REFUSED)) return;
+        var _ = beginOpening();
+    }
+
+    private synchronized CompletableFuture<Long> beginOpening() {
         if (opening != null
                 && (!opening.isDone()
                         || (!opening.isCompletedExceptionally() && opening.join() == hosts.unbrokenSince())))
             return opening;
         CompletableFuture<Boolean> loading = Background.start(() -> passes.load(credential));
         opening = Background.start(() -> {
-            long since = -1;
+            long since = REFUSED;
             try {
                 register(true);
                 since = hosts.unbrokenSince();

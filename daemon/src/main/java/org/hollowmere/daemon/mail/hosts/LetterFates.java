@@ -21,8 +21,10 @@ import org.hollowmere.store.record.RecordId;
 /** Asks the hosts what has become of letters. No one host's word makes a letter erased. */
 record LetterFates(HostCalls hosts, DropKey drop) {
     enum Fate {
-        /** Some host has it, and no ack of it has been confirmed. */
+        /** Two hosts have it, and no ack of it has been confirmed. */
         HELD,
+        /** The same, of only one. */
+        ON_ONE_HOST,
         ACKNOWLEDGED,
         DISCARDED,
         /** Two hosts have nothing of it. If one of them lies, the third may have. */
@@ -41,7 +43,8 @@ record LetterFates(HostCalls hosts, DropKey drop) {
         ask(letters, false, fates);
         ask(
                 letters.stream()
-                        .filter(it -> fates.get(it) == Fate.ABSENT && settled.test(it))
+                        .filter(it ->
+                                fates.get(it) == Fate.ON_ONE_HOST || (fates.get(it) == Fate.ABSENT && settled.test(it)))
                         .toList(),
                 true,
                 fates);
@@ -62,7 +65,7 @@ record LetterFates(HostCalls hosts, DropKey drop) {
             Fate fate;
             if (receipts.deleted(i).assurance().isAtLeast(Assurance.CONFIRMED)) fate = Fate.ACKNOWLEDGED;
             else if (!claimants.isEmpty()) fate = holders > 1 ? Fate.HELD : Fate.UNSURE;
-            else if (holders > 0) fate = Fate.HELD;
+            else if (holders > 0) fate = holders > 1 ? Fate.HELD : Fate.ON_ONE_HOST;
             else if (!isOfAll) fate = Fate.ABSENT;
             else fate = lastBreak < 1000 * letter.began() ? Fate.NEVER_STORED : Fate.GONE;
             fates.put(letter, fate);

@@ -69,7 +69,7 @@ final class Correspondence {
         this.to = to.key();
         this.caller = caller;
         loop = outbox.host.loop();
-        courier = new Courier(caller.network(), to, known);
+        courier = new Courier(caller.network(), to, known, outbox.dearSearches);
         next = loop.timer(this::sealBatch);
         idleSince = lastBatchAt = loop.now();
         idle = loop.after(IDLE_MILLIS, () -> outbox.end(this));

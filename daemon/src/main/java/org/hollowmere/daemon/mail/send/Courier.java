@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.Semaphore;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
@@ -40,17 +41,22 @@ public final class Courier implements AutoCloseable {
     /** So long it goes on paying a price that it was asked, and doing without a pass that was refused. */
     private static final Duration PRICE_LASTS = Duration.ofMinutes(1);
 
+    private static final Duration TURN_POLL = Duration.ofMillis(20);
     private static final byte[] NO_CREDENTIAL = {};
 
     private final RpcTransport network;
     private final DropKey drop;
     private final GroupClient hosts;
+    /** Any host can ask a high price, so a sender pays only a few of those at a time. */
+    private final Semaphore dearSearches;
+
     private volatile @Nullable EncryptionKey card;
     private volatile int price;
     private volatile long pricedAt;
 
     /** The view is the newest that this sender has learnt of the group. */
-    public Courier(RpcTransport network, DropAddress to, View known) {
+    public Courier(RpcTransport network, DropAddress to, View known, Semaphore dearSearches) {
+        this.dearSearches = dearSearches;
         this.network = network;
         drop = to.key();
         hosts = new GroupClient(network, DropFormat::verify, known, to.hosts());
@@ -90,8 +96,12 @@ public final class Courier implements AutoCloseable {
     public Entry stamp(Envelope letter, Optional<Pass> pass, Duration limit) throws InterruptedIOException {
         int asked = Futures.hasPassed(PRICE_LASTS, pricedAt) ? 0 : price;
         if (asked == 0 && pass.isPresent()) return letter.freeWith(pass.get());
+        long began = Platform.current().nanoTime();
+        boolean paysMore = asked > 1 && awaitTurn(limit);
         try (var search = new ProofSearch(letter.id(), Postage.baseEffort(letter))) {
-            return letter.paidWith(search.await(Math.max(1, asked), limit));
+            return letter.paidWith(search.await(paysMore ? asked : 1, limit.minus(Futures.since(began))));
+        } finally {
+            if (paysMore) dearSearches.release();
         }
     }
 
@@ -147,6 +157,13 @@ public final class Courier implements AutoCloseable {
         } catch (Malformed e) {
             throw new AssertionError("it was sealed here", e);
         }
+    }
+
+    private boolean awaitTurn(Duration limit) throws InterruptedIOException {
+        for (long began = Platform.current().nanoTime(); !Futures.hasPassed(limit, began); Futures.sleep(TURN_POLL)) {
+            if (dearSearches.tryAcquire()) return true;
+        }
+        return false;
     }
 
     private Reason whyNot(Quorum took) {

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Sleep;
@@ -84,6 +85,7 @@ public final class Outbox implements Sleep.Listener {
     final Sender sender;
     final Listener listener;
     final Budget memory;
+    final Semaphore dearSearches = new Semaphore(1);
 
     private final Callers callers;
     private final Set<DropStream> streams = new LinkedHashSet<>();

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
@@ -198,11 +199,34 @@ public final class SimNetwork {
 
         private void serve(Listener by) {
             while (!requests.isEmpty()) {
-                byte[] response = by.service.answer(caller.address, requests.element());
+                byte[] response = answer(by.service, requests.element());
                 by.process.checkAlive();
                 requests.remove();
                 back.send(response.length, () -> onResponse(by, response));
             }
+        }
+
+        /** Unlike a real server, it holds a request even if the stream's next one comes. */
+        private byte[] answer(RpcTransport.Service service, byte[] request) {
+            var holds = new ArrayList<CompletableFuture<Void>>();
+            byte[] response = service.answer(caller.address, request, new RpcTransport.Server() {
+                @Override
+                public boolean mayHold() {
+                    return true;
+                }
+
+                @Override
+                public void hold(CompletableFuture<Void> until, Duration limit) {
+                    holds.add(until);
+                    scheduler.after(limit.toNanos(), () -> until.complete(null));
+                }
+            });
+            try {
+                for (CompletableFuture<Void> hold : holds) Futures.await(hold);
+            } catch (IOException _) {
+                return response; // Its process has been killed.
+            }
+            return holds.isEmpty() ? response : service.answer(caller.address, request);
         }
 
         private void onResponse(Listener from, byte[] response) {
