@@ -142,6 +142,18 @@ final class SlotsTest {
     }
 
     @Test
+    void aSlotThatComesOrComesBackSoonGetsItsShare() throws Refused {
+        serve(0);
+        for (int run = 0; run < 2; run++) {
+            confirm(2);
+            serve(1);
+            for (long end = network.now() + 12_000; network.now() < end; ) confirm(1);
+            assertThat(app(1).received).isNotEmpty();
+            machine(1).restart();
+        }
+    }
+
+    @Test
     void aRestartEndsOnlyTheStreamsOfItsOwnSlot() throws Refused {
         serve(0, 1);
         List<Stream> streams = confirm(4);

@@ -73,7 +73,11 @@ final class SlotRace {
         rotation = context.streamTable().rotationOf(host.peer(), found.slot());
         newSlots = new Search();
         known = found.slots();
-        start(rotation.takeTurn(known, env.now()));
+        int trial = rotation.takeTrial(known, env.now());
+        start(trial == SlotRotation.NO_TRIAL ? rotation.takeTurn(known, env.now()) : trial);
+        // The cached record may be of the incarnation that was silent.
+        if (trial != SlotRotation.NO_TRIAL) attempts.getFirst().ask(Search.NOT_FROM_CACHE);
+        else if (!known.equals(SlotSet.ALL) && rotation.takeSurvey(env.now())) new Search().ask(Search.NOT_FROM_CACHE);
     }
 
     /** Applies a lease set of any slot. */
@@ -88,7 +92,7 @@ final class SlotRace {
         if (due && !untried().isEmpty()) {
             // Twice as many each time, so that seven dead slots cost three seconds.
             for (int more = attempts.size(); more > 0 && !untried().isEmpty(); more--) {
-                start(rotation.best(untried(), env.random().nextInt(Slot.COUNT), env.now()));
+                start(rotation.best(untried(), env.random().nextInt(Slot.COUNT)));
             }
         } else if (due) {
             Reason refusal = refusal();
@@ -147,9 +151,10 @@ final class SlotRace {
         return refusal;
     }
 
-    /** Lookups for slots that have not been tried, since one may have come after the others' records were cached. */
+    /** Lookups for slots that are not known, since one may have come after the others' records were cached. */
     private class Search implements Resolver.Answer {
         static final long ANY_VERSION = 0;
+        static final long NOT_FROM_CACHE = Long.MAX_VALUE;
 
         final LookupPacer lookups = new LookupPacer(env, context.resolver(), context.scheduler());
         private boolean asked;
@@ -163,7 +168,7 @@ final class SlotRace {
 
         @Override
         public SlotSet wanted() {
-            return SlotSet.ALL.without(tried);
+            return SlotSet.ALL.without(known);
         }
 
         @Override
@@ -278,11 +283,12 @@ final class SlotRace {
             host.wake();
         }
 
+        /** The routes that it has used stay among the stream's conflicts. */
         void hangUp() {
             if (sender == null) return;
             sender.stop(new End(Reason.STREAM_CLOSED, 0, 0));
             if (sender.mayBeKnownToPeer() && refusal == null) sender.sendEnd();
-            sender.forget();
+
             context.sessions().forget(sender.session());
             sender = null;
         }

@@ -8,13 +8,18 @@ import org.hollowmere.core.time.Timers;
 
 /**
  * The order in which one destination's new streams try the slots of one address: round robin, with passive health checks
- * as in nginx. A slot that has let another answer first comes last for a while.
+ * as in nginx. A slot that has let another answer first comes last, but for one <i>trial</i> every few seconds.
  *
  * <p>A slot is <i>in doubt</i> from when a message for it is overdue, and another slot has been heard since, until it is heard
  * itself. Our own tunnels are then not at fault.
  */
 final class SlotRotation {
-    private static final long SUSPECTED_MILLIS = 10_000;
+    private static final long TRIAL_EVERY_MILLIS = 5_000;
+    static final int NO_TRIAL = -1;
+
+    /** A slot that has just come is in no cached record, so floodfills are asked this often while streams are being opened. */
+    private static final long SURVEY_EVERY_MILLIS = 8_000;
+
     static final long OVERDUE_MILLIS = 1_000;
 
     /** Streams give up on a slot that has been in doubt for so long. It is time enough to replace all of its tunnels. */
@@ -23,33 +28,50 @@ final class SlotRotation {
     /** The same while memory for messages is short, so that those for a dead slot keep none from the live ones. */
     private static final long SHORT_PATIENCE_MILLIS = 1_000;
 
-    private final long[] suspectedUntil = new long[Slot.COUNT];
+    private final long[] trialAt = new long[Slot.COUNT];
     private final long[] heardAt = new long[Slot.COUNT];
     private final long[] doubtedSince = new long[Slot.COUNT];
     private SlotSet online = SlotSet.NONE;
+    private SlotSet suspected = SlotSet.NONE;
+    private long surveyAt = Timers.NEVER;
     private int cursor;
 
     SlotRotation(int first) {
         cursor = first;
-        Arrays.fill(suspectedUntil, Long.MIN_VALUE);
+
         Arrays.fill(heardAt, Long.MIN_VALUE);
         Arrays.fill(doubtedSince, Timers.NEVER);
     }
 
-    /** The first slot for a new stream. */
+    /** A suspected slot that a new stream should try first, if one is due. */
+    int takeTrial(SlotSet known, long now) {
+        for (int slot = 0; slot < Slot.COUNT; slot++) {
+            if (!known.has(slot) || !suspected.has(slot) || now < trialAt[slot]) continue;
+            trialAt[slot] = now + TRIAL_EVERY_MILLIS;
+            return slot;
+        }
+        return NO_TRIAL;
+    }
+
+    boolean takeSurvey(long now) {
+        boolean due = now >= surveyAt;
+        if (due || surveyAt == Timers.NEVER) surveyAt = now + SURVEY_EVERY_MILLIS;
+        return due;
+    }
+
+    /** The first slot for any other new stream. One that has just come is next. */
     int takeTurn(SlotSet known, long now) {
+        if (!online.isEmpty() && !known.without(online).isEmpty())
+            cursor = known.without(online).firstFrom(cursor);
         online = known;
-        int slot = best(online, cursor, now);
+        int slot = best(online, cursor);
         cursor = (slot + 1) % Slot.COUNT;
         return slot;
     }
 
     /** The first from that number on that is not suspected, unless all are. */
-    int best(SlotSet among, int from, long now) {
-        SlotSet sound = among;
-        for (int slot = 0; slot < Slot.COUNT; slot++) {
-            if (now < suspectedUntil[slot]) sound = sound.without(SlotSet.of(slot));
-        }
+    int best(SlotSet among, int from) {
+        SlotSet sound = among.without(suspected);
         return (sound.isEmpty() ? among : sound).firstFrom(from);
     }
 
@@ -76,10 +98,11 @@ final class SlotRotation {
     }
 
     void onAnswered(int slot) {
-        suspectedUntil[slot] = Long.MIN_VALUE;
+        suspected = suspected.without(SlotSet.of(slot));
     }
 
     void onOvertaken(int slot, long now) {
-        suspectedUntil[slot] = now + SUSPECTED_MILLIS;
+        suspected = suspected.with(SlotSet.of(slot));
+        trialAt[slot] = now + TRIAL_EVERY_MILLIS;
     }
 }
