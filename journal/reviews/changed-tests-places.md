@@ -17,3 +17,10 @@ Every place has 1,000 bytes to grow into, so a flood must grow more to pass the 
 | `AttackTest`, `PacingTest` | A heap of the shipped one and 2,976 MiB, not 4 GiB | That gives links the very shares that they had |
 | `PopularAddressTest.andAnUnpublishedDestinationCanOpenThousands` | 30,000, not 8,000 | Stricter |
 | `FairPoolTest`, `ReceiveWindowTest`, `CrowdedSiteTest` | Renamed methods, and a shared helper | No change in what they assert |
+
+## And for [the rate of one address](../decisions/one-address-under-load.md)
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `OutputQueueTest.neverHasToHangUpIfTheSocketTakesTheStartOfEachWrite` | Its socket takes the first 2,048 bytes of a write whole, not 16. It has 45 messages and 6,000 stopping points, not 3 and 400 | It assumes more of the socket, namely what its own comment said of a real one. `neverFinishesAMessageAfterItsDeadlineWhereverTheWriteStopped` assumes nothing, and is unchanged |
+| `HeapTrimmerTest.aHeapThatIsLargeAndInUseIsNotCollectedAgainAndAgain` | 1,000 s, not 100 | Stricter |

@@ -36,7 +36,15 @@ class HeapTrimmerTest {
     @Test
     void aHeapThatIsLargeAndInUseIsNotCollectedAgainAndAgain() {
         live = 350 * MB;
-        reactor.runFor(100_000);
+        reactor.runFor(1_000_000);
+        assertThat(collections).isEqualTo(1);
+    }
+
+    @Test
+    void aRouterThatBecomesBusyIsCollectedOnceSoThatItsYoungGenerationGrows() {
+        live = 45 * MB;
+        reactor.runFor(60_000);
+
         assertThat(collections).isEqualTo(1);
     }
 

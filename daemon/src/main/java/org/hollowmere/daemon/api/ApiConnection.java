@@ -149,9 +149,11 @@ final class ApiConnection implements LongLines.Connection {
             replyTo(fields.get("id")).reject(whole ? mistake : Rejection.of(Reason.TOO_LARGE));
             return;
         }
-        Json.Encoded id = fields.containsKey("id") ? new Json.Encoded(fields.get("id")) : null;
-        if (id == null || id.length() <= MAX_ID) session.onRequest(new ApiRequest(fields, replyTo(id)));
-        else replyTo(id).reject(Rejection.badRequest("\"id\" must take at most " + MAX_ID + " bytes."));
+        Object id = fields.get("id");
+        if (id != null && !(id instanceof Long)) id = new Json.Encoded(id);
+        if (id instanceof Json.Encoded encoded && encoded.length() > MAX_ID)
+            replyTo(id).reject(Rejection.badRequest("\"id\" must take at most " + MAX_ID + " bytes."));
+        else session.onRequest(new ApiRequest(fields, replyTo(id)));
     }
 
     private ApiReply replyTo(@Nullable Object id) {

@@ -14,13 +14,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
 
 /**
- * Gives a relay on a fast line the optimising compiler and a larger heap, which would only cost any other router
+ * Gives a relay or a server on a fast line the optimising compiler and a larger heap, which would only cost any other router
  * memory. A JVM cannot change either while it runs, and the launcher cannot read the settings, so the process replaces
  * itself before it opens anything.
  */
@@ -55,11 +54,10 @@ public final class FastRelay {
         PrivateFiles.replace(mark(directory), new byte[0]);
     }
 
-    /** Every router of a testnet relays, and many share a machine, so there it must have been asked to. */
+    /** Every router of a testnet relays, and many share a machine, so there it must have been asked to. Only relays measure their line. */
     public static boolean isOne(Settings settings) {
         var directory = new DataDirectory(settings.data());
-        boolean listed = settings.floodfill() == FloodfillPolicy.ALWAYS || directory.hasRouterIdentity();
-        if (settings.client() || !(settings.relay() || (listed && !settings.testnet()))) return false;
+        if (settings.client() || (settings.testnet() && !settings.relay())) return false;
         if (settings.upKbit() != RouterConfig.NO_LIMIT) return settings.upKbit() >= MIN_KBIT;
         return mark(directory).toFile().lastModified()
                 > Math.max(0, System.currentTimeMillis() - MEASUREMENT_LIFETIME.toMillis());

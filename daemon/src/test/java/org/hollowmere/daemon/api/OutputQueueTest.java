@@ -126,12 +126,13 @@ class OutputQueueTest {
 
     @Test
     void neverHasToHangUpIfTheSocketTakesTheStartOfEachWrite() throws IOException {
-        for (int room = 0; room < 400; room++) {
+        var scratch = ByteBuffer.allocate(3_000);
+        for (int room = 0; room < 6_000; room++) {
             var outputQueue = new OutputQueue(new Budget(1 << 20), () -> {});
             var socket = new SlowSocket();
             var fate = new Fate();
-            for (int seq = 0; seq < 3; seq++) outputQueue.addMessage("s", "x", seq, DATA, fate);
-            socket.atLeast = 16;
+            for (int seq = 0; seq < 45; seq++) outputQueue.addMessage("s", "x", seq, DATA, fate);
+            socket.atLeast = 2048;
             socket.room = room;
             outputQueue.flush(socket, scratch);
             int inTime = fate.heard.size();

@@ -79,6 +79,7 @@ class RoleTest {
         FastRelay.recordFastLine(directory);
         assertThat(FastRelay.isOne(settings("--relay"))).isTrue();
         assertThat(FastRelay.isOne(settings("--relay", "--up-kbit=8000"))).isFalse();
+        assertThat(FastRelay.isOne(settings("--up-kbit=1000000"))).isTrue();
         assertThat(FastRelay.isOne(settings("--testnet", "--up-kbit=1000000"))).isFalse();
     }
 

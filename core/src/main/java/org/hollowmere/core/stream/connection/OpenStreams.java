@@ -26,8 +26,8 @@ final class OpenStreams {
 
     private static final long TELL_EVERY_MILLIS = 16;
 
-    /** 100,000 are told in 25 s, which is in time for a message that waits at the peer. */
-    private static final int TOLD_AT_ONCE = 64;
+    /** In time for a message that waits at the peer. */
+    private static final long TELL_ALL_WITHIN_MILLIS = 20_000;
 
     private final SequencedSet<Entry> awake = new LinkedHashSet<>(2);
 
@@ -113,9 +113,11 @@ final class OpenStreams {
     }
 
     private void tellSome() {
-        for (int i = 0; i < TOLD_AT_ONCE && !toTell.isEmpty(); i++) {
+        long left = Math.ceilDiv(count * TELL_EVERY_MILLIS, TELL_ALL_WITHIN_MILLIS);
+        while (left > 0 && !toTell.isEmpty()) {
+            for (; left > 0 && !toTell.element().isEmpty(); left--)
+                tell(toTell.element().getFirst());
             if (toTell.element().isEmpty()) toTell.remove();
-            else tell(toTell.element().getFirst());
         }
         if (!toTell.isEmpty()) telling.after(TELL_EVERY_MILLIS);
     }

@@ -87,10 +87,14 @@ final class DatagramWriter {
             @Nullable End end) {
         boolean firstOnRoute = route.handshakeAttempt != handshakeAttempt;
         route.handshakeAttempt = handshakeAttempt;
-        List<Fragment> fragments = slices.stream().map(sendBuffer::fragmentOf).toList();
+        List<Fragment> fragments = slices.isEmpty()
+                ? List.of()
+                : slices.stream().map(sendBuffer::fragmentOf).toList();
         List<Long> messages = asksFirst && ask != null && !session.isEstablished()
                 ? List.of(0L)
-                : fragments.stream().map(Fragment::seq).toList();
+                : slices.isEmpty()
+                        ? List.of()
+                        : fragments.stream().map(Fragment::seq).toList();
         TraceTag tag = tag(fragments.isEmpty() ? TraceTag.Purpose.ACK : TraceTag.Purpose.MESSAGE, messages);
         var datagrams = new ArrayList<Datagram>(1);
         if (firstOnRoute) {

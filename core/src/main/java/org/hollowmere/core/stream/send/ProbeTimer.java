@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream.send;
 
 import java.util.List;
+import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -65,7 +66,12 @@ final class ProbeTimer {
     }
 
     boolean isIdle() {
-        return !due && pushAt == Timers.NEVER && silentMillis() >= ACTIVE_MILLIS;
+        return !due && silentMillis() >= SendScheduler.NACK_MILLIS;
+    }
+
+    /** Whether it has lately carried a message. */
+    boolean isActive() {
+        return env.now() < activeUntil;
     }
 
     long peerGoneAt() {
@@ -122,7 +128,7 @@ final class ProbeTimer {
      * Schedules sending new reply leases if the stream is active, or the peer {@code mayLackAll}. Returns whether it did.
      */
     boolean onLeasesGone(List<Tunnel.Inbound> gone, boolean mayLackAll, boolean awaitsReceipt) {
-        boolean active = awaitsReceipt || env.now() < activeUntil;
+        boolean active = awaitsReceipt || isActive();
         if (gone.isEmpty() || !(active || mayLackAll)) return false;
         long retiredBy = env.time().now() + RETIREMENT_MILLIS;
         boolean died = gone.stream().anyMatch(tunnel -> tunnel.lease().expiresAt() > retiredBy);

@@ -136,7 +136,8 @@ public final class ReplyLeases {
     }
 
     boolean isAllGone() {
-        return offered.stream().noneMatch(Tunnel::isInService);
+        for (Tunnel.Inbound tunnel : offered) if (tunnel.isInService()) return false;
+        return true;
     }
 
     /** Whether the peer may lack a lease that works. */

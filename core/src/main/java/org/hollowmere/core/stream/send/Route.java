@@ -57,6 +57,11 @@ final class Route {
         return gatewayDelay(now) > 0 || tunnel.queueDelayMillis() > 0;
     }
 
+    /** Whether it is in use, or has lately failed or been slow. */
+    boolean isTelling(long now) {
+        return inFlight > 0 || backoffUntil > now || strikes(now) > 0 || gatewayDelay(now) > 0;
+    }
+
     long gatewayDelay(long now) {
         return now - delayedAt < SendScheduler.NACK_MILLIS ? gatewayDelay : 0;
     }

@@ -225,7 +225,10 @@ final class RouteSelector {
         int leastPenalty = Integer.MAX_VALUE;
         obstacle = Obstacle.NO_LEASE;
         boolean wideOnly = need == Need.WINDOW_AND_ROOM && keepsToWideLeases();
+        List<Route> telling = telling();
         for (int l = 0; l < leases.size(); l++) {
+            int leastCost = l + (telling.isEmpty() ? NEW_ROUTE : 0);
+            if (leastPenalty == 0 && bestCost <= leastCost) break;
             Lease lease = leases.get(l);
             Contact gateway = lease.gateway();
             int clashes = countWithInnerHop(env.tunnels().inbound(), gateway);
@@ -233,20 +236,27 @@ final class RouteSelector {
                 continue;
             }
             if (hedge != null && replyLeases.hasInnerHop(gateway)) continue;
-            if (need != Need.NOTHING && isBackedOff(lease)) {
+            if (need != Need.NOTHING && isBackedOff(lease, telling)) {
                 if (obstacle == Obstacle.NO_LEASE) obstacle = Obstacle.BACKOFF;
                 continue;
             }
             for (int t = 0; t < tunnels.size(); t++) {
+                if (leastPenalty == 0 && bestCost <= leastCost + t) break;
                 Tunnel.Outbound tunnel = tunnels.get(t);
+                int cost = l
+                        + t
+                        + (clashes > 0 ? NARROWS_OFFER : 0)
+                        + sharing(tunnel, lease, hedge, telling)
+                        + congestion(tunnel, lease, telling);
+                if (leastPenalty == 0 && bestCost <= cost) continue;
                 if (!isAllowed(tunnel, gateway, need)) continue;
                 // Among queues, what little can be sent is better spent on a lookup.
                 if (need.hasWindow() && env.load().wasCongested() && peer.get().isGoneFor(tunnel, lease)) continue;
                 if (hedge != null && PathConflicts.conflict(hedge.tunnel, hedge.gateway(), tunnel, gateway)) continue;
                 if (hedge != null && hedge.uses(tunnel) && hedge.gateway().id().equals(gateway.id())) continue;
                 // Wait for a healthy route that is merely full, rather than use one with a higher penalty.
-                int penalty =
-                        penalty(tunnel, lease) + (need.hasWindow() && peer.get().isGone(lease) ? GONE_PENALTY : 0);
+                int penalty = penalty(tunnel, lease, telling)
+                        + (need.hasWindow() && peer.get().isGone(lease) ? GONE_PENALTY : 0);
                 if (wideOnly && !lease.wide()) penalty++;
                 if (penalty > leastPenalty) continue;
                 if (penalty < leastPenalty) {
@@ -260,11 +270,6 @@ final class RouteSelector {
                     obstacle = Obstacle.ROOM;
                     continue;
                 }
-                int cost = l
-                        + t
-                        + (clashes > 0 ? NARROWS_OFFER : 0)
-                        + sharing(tunnel, lease, hedge)
-                        + congestion(tunnel, lease);
                 if (cost < bestCost) {
                     bestCost = cost;
                     bestTunnel = tunnel;
@@ -273,6 +278,13 @@ final class RouteSelector {
             }
         }
         return bestTunnel == null || bestLease == null ? null : route(bestTunnel, bestLease);
+    }
+
+    /** The routes that bear on the choice of others. Most streams have none. */
+    private List<Route> telling() {
+        var telling = new ArrayList<Route>(0);
+        for (int i = 0; i < used.size(); i++) if (used.get(i).isTelling(env.now())) telling.add(used.get(i));
+        return telling.isEmpty() ? Collections.emptyList() : telling; // Whose iterator is shared.
     }
 
     /**
@@ -325,9 +337,9 @@ final class RouteSelector {
     }
 
     /** The cost of the queues reported in the tunnel and at the gateway. */
-    private int congestion(Tunnel.Outbound tunnel, Lease lease) {
+    private int congestion(Tunnel.Outbound tunnel, Lease lease, List<Route> telling) {
         long atGateway = 0;
-        for (Route route : used) {
+        for (Route route : telling) {
             if (Route.isSame(route.lease, lease)) atGateway = Math.max(atGateway, route.gatewayDelay(env.now()));
         }
         return (int) ((tunnel.queueDelayMillis() + atGateway) / QUEUE_MILLIS_PER_COST);
@@ -336,7 +348,7 @@ final class RouteSelector {
     private boolean isReady(Route route, Need need) {
         return isHealthy(route)
                 && (route.lease.wide() || !keepsToWideLeases())
-                && !isBackedOff(route.lease)
+                && !isBackedOff(route.lease, used)
                 && (!need.hasWindow() || peer.get().hasRoomAt(route.lease))
                 && hasRoom(route.tunnel, need)
                 && !replyLeases.hasInnerHop(route.gateway())
@@ -366,9 +378,8 @@ final class RouteSelector {
         return env.now() - route.lastUsed < Stream.OUTCOME_WITHIN_MILLIS;
     }
 
-    private boolean isBackedOff(Lease lease) {
-
-        for (Route route : used) if (route.backoffUntil > env.now() && Route.isSame(route.lease, lease)) return true;
+    private boolean isBackedOff(Lease lease, List<Route> routes) {
+        for (Route route : routes) if (route.backoffUntil > env.now() && Route.isSame(route.lease, lease)) return true;
         return false;
     }
 
@@ -376,9 +387,9 @@ final class RouteSelector {
      * A timeout does not show whether the tunnel or the lease failed, so a strike counts against each, and most against
      * the pair.
      */
-    private int penalty(Tunnel.Outbound tunnel, Lease lease) {
+    private int penalty(Tunnel.Outbound tunnel, Lease lease, List<Route> telling) {
         int penalty = tunnel.isStalled() ? STALLED_TUNNEL_PENALTY : tunnel.isImpaired() ? FAILING_TUNNEL_PENALTY : 0;
-        for (Route route : used) {
+        for (Route route : telling) {
             int strikes = route.strikes(env.now());
             boolean sameGateway = route.gateway().id().equals(lease.gateway().id());
             if (sameGateway) penalty += 2 * strikes;
@@ -388,13 +399,13 @@ final class RouteSelector {
         return penalty;
     }
 
-    private int sharing(Tunnel.Outbound tunnel, Lease lease, @Nullable Route hedge) {
+    private int sharing(Tunnel.Outbound tunnel, Lease lease, @Nullable Route hedge, List<Route> telling) {
         int cost = 0;
         if (hedge != null && hedge.uses(tunnel)) cost += SHARES_WITH_HEDGE;
         if (hedge != null && hedge.gateway().id().equals(lease.gateway().id())) cost += SHARES_WITH_HEDGE;
-        Route own = find(tunnel, lease);
+        Route own = find(tunnel, lease, telling);
         if (own != null && own.inFlight > 0) return cost;
-        for (Route route : used) {
+        for (Route route : telling) {
             if (route.inFlight > 0 && (route.uses(tunnel) || Route.isSame(route.lease, lease))) {
                 return cost + NEW_ROUTE + SHARES_WITH_BUSY_ROUTE;
             }
@@ -403,7 +414,7 @@ final class RouteSelector {
     }
 
     private Route route(Tunnel.Outbound tunnel, Lease lease) {
-        Route route = find(tunnel, lease);
+        Route route = find(tunnel, lease, used);
         if (route != null) return route;
         used.removeIf(old -> old.inFlight == 0 && !isRecent(old));
         if (used.size() == MAX_USED) used.remove(Collections.min(used, Comparator.comparingLong(old -> old.lastUsed)));
@@ -435,8 +446,8 @@ final class RouteSelector {
         }
     }
 
-    private @Nullable Route find(Tunnel.Outbound tunnel, Lease lease) {
-        for (Route route : used) if (route.uses(tunnel) && Route.isSame(route.lease, lease)) return route;
+    private static @Nullable Route find(Tunnel.Outbound tunnel, Lease lease, List<Route> among) {
+        for (Route route : among) if (route.uses(tunnel) && Route.isSame(route.lease, lease)) return route;
         return null;
     }
 

@@ -29,6 +29,11 @@ final class SessionInitPacer {
     /** The time allowed for the second lookup. A stream that is barred late still gets that lookup. */
     private static final long LOOKUP_MILLIS = 1_500;
 
+    private static final int FEW_LEASES = 4;
+
+    /** A destination that is going to add leases for a crowd has published them by then. */
+    private static final long GROWTH_MILLIS = 2_000;
+
     private static final int NOT_DRAWN = -1;
 
     private final StreamEnvironment env;
@@ -56,6 +61,14 @@ final class SessionInitPacer {
     /** Whether the peer is known to be short of room for new streams. */
     boolean isPeerBusy() {
         return peerLimits || backoff > 0;
+    }
+
+    /** Whether a peer that has few leases has just begun to turn it away. */
+    boolean awaitsMoreLeases() {
+        return backoff > 0
+                && leases <= FEW_LEASES
+                && env.now() - GROWTH_MILLIS < busySince
+                && busySince != Timers.NEVER;
     }
 
     /** True once, when the stream should look up the lease set again. */

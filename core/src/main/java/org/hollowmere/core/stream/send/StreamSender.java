@@ -263,6 +263,8 @@ public final class StreamSender implements Sender {
         // If the peer has added leases, an unanswered session init is probably queued at one of its old gateways.
         boolean outgrown = !session.isEstablished()
                 && initPacer.onLookedUp(found, sendBuffer.oldestAcceptedAt(), session.initWork());
+        // A peer whose few gateways are full is building more, and no NACK will say when they are published.
+        if (!newer && initPacer.awaitsMoreLeases()) refresh.request();
         List<Lease> drawn = routes.inOrderOfUse(found.leases());
         // Named before any is dropped for its gateway's role, so that the peer learns nothing of our view of roles.
         writer.onLookedUp(drawn.subList(0, Math.min(drawn.size(), Cloves.MAX_LEASES)));
@@ -414,7 +416,7 @@ public final class StreamSender implements Sender {
 
     /** While it is idle, it sends no leases until one of these has left service. */
     public Set<Tunnel.Inbound> tunnelsOfPeer() {
-        return replyLeases.toWatch(responder);
+        return replyLeases.toWatch(responder && !probeTimer.isActive());
     }
 
     /** Returns whether the stream needs to be woken. */
@@ -697,7 +699,7 @@ public final class StreamSender implements Sender {
         boolean withLeases = end == null && !(responder && slices.isEmpty() && scheduler.areAcksQueuing());
         for (DatagramWriter.Datagram datagram : writer.write(route, ack, ask, withLeases, slices, end)) {
             bytes += datagram.bytes().length;
-            route.tunnel.send(route.lease, datagram.bytes(), datagram.tag());
+            route.tunnel.send(route.lease, route.nackTarget, datagram.bytes(), datagram.tag());
         }
         scheduler.onSent(this, route.nackTarget, bytes);
         if ((slices.isEmpty() && ask == null) || ask == Ask.LATER) return;

@@ -103,7 +103,7 @@ public record Cloves(
     }
 
     public byte[] toBytes() {
-        var out = new WireWriter(GarlicSession.ROOM);
+        var out = fragments.isEmpty() ? new WireWriter() : new WireWriter(GarlicSession.ROOM);
         if (ack != null) ack.write(out.u8(ACK));
         if (ask != null) out.u8(ASK).u8(ask.ordinal());
         if (!leases.isEmpty()) out.u8(LEASES).u8(leases.size());

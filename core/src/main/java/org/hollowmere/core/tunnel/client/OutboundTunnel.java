@@ -23,7 +23,6 @@ import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.jspecify.annotations.Nullable;
 
 /** A tunnel that a destination sends through. */
 final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellSender.Listener {
@@ -51,9 +50,6 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
     private final RecentTargets recentTargets = new RecentTargets();
     private final Map<Lane, CongestionWindow> windows = new EnumMap<>(Lane.class);
     private boolean roomAwaited;
-    private @Nullable Contact lastRecipient;
-    private long lastLeaseId;
-    private long lastTarget;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Environment env) {
         super(pool, circuit, number, env);
@@ -71,14 +67,20 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     @Override
     public void send(Lease to, byte[] datagram, TraceTag tag) {
+        send(to, to.nackTarget(crypto), datagram, tag);
+    }
+
+    @Override
+    public void send(Lease to, long nackTarget, byte[] datagram, TraceTag tag) {
         // No gateway gives out this id. The datagram would be posted as a request, and its NACK blame a floodfill.
         if (to.id() == DeliveryInstruction.TO_FLOODFILL) return;
-        add(new DeliveryInstruction(to.gateway(), to.id(), datagram), tag);
+        add(new DeliveryInstruction(to.gateway(), to.id(), datagram), nackTarget, tag);
     }
 
     @Override
     public void post(Contact floodfill, byte[] bytes, TraceTag tag) {
-        add(new DeliveryInstruction(floodfill, DeliveryInstruction.TO_FLOODFILL, bytes), tag);
+        var delivery = new DeliveryInstruction(floodfill, DeliveryInstruction.TO_FLOODFILL, bytes);
+        add(delivery, delivery.target(crypto), tag);
     }
 
     @Override
@@ -114,26 +116,15 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         for (CongestionWindow window : windows.values()) window.onQueue(queueMillis, roundTripMillis());
     }
 
-    private void add(DeliveryInstruction delivery, TraceTag tag) {
+    private void add(DeliveryInstruction delivery, long target, TraceTag tag) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
         if (hasInnerHop(delivery.to()))
             throw new IllegalArgumentException("an inner hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MAX_WAITING) return;
-        long target = targetOf(delivery);
         recentTargets.add(target, timers.now());
         pool.onSent(this, delivery, tag);
         boolean busy = health.isBusy() || packer.itemsWaiting() > 0;
         packer.add(OWNER, encoder.encode(delivery, target, busy, timers.now()));
-    }
-
-    /** It is a hash, and a transfer sends to one lease thousands of times a second. */
-    private long targetOf(DeliveryInstruction delivery) {
-        if (delivery.to() != lastRecipient || delivery.leaseId() != lastLeaseId) {
-            lastRecipient = delivery.to();
-            lastLeaseId = delivery.leaseId();
-            lastTarget = delivery.target(crypto);
-        }
-        return lastTarget;
     }
 
     @Override

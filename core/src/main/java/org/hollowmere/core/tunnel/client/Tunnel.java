@@ -47,6 +47,11 @@ public interface Tunnel {
          */
         void send(Lease to, byte[] datagram, TraceTag tag);
 
+        /** For a caller that has the lease's {@link Lease#nackTarget}, which takes a hash. */
+        default void send(Lease to, long nackTarget, byte[] datagram, TraceTag tag) {
+            send(to, datagram, tag);
+        }
+
         /** As {@link #send}, but to a floodfill. */
         void post(Contact floodfill, byte[] datagram, TraceTag tag);
 
