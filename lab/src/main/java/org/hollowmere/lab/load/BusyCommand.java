@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
             RelayCommand.class,
             ContactsCommand.class,
             StreamsCommand.class,
+            DropsCommand.class,
             TransferCommand.class,
             TablesCommand.class,
             KillsCommand.class,

@@ -16,10 +16,10 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.wire.Suite;
 
 /** Ties a drop to a tenant. Its version is its time, so the mailbox that was last opened or deleted decides. */
-record Registration(boolean isOpen, Grant grant) {
+public record Registration(boolean isOpen, Grant grant) {
     private static final String LABEL = "mail drop";
 
-    static Entry sign(DropSecrets drop, Token token, boolean isOpen, long networkTime) {
+    public static Entry sign(DropSecrets drop, Token token, boolean isOpen, long networkTime) {
         WireWriter terms = token.grant().write(new WireWriter().flag(isOpen));
         return drop.registration(
                 networkTime,
