@@ -29,7 +29,9 @@ final class SystemDisk implements Disk {
 
     @Override
     public long freeSpace(Path folder) throws IOException {
-        return Files.getFileStore(folder).getUsableSpace();
+        // A file store reads the table of mounts each time. Only it tells an error from a full disk.
+        long free = folder.toFile().getUsableSpace();
+        return free > 0 ? free : Files.getFileStore(folder).getUsableSpace();
     }
 
     @Override

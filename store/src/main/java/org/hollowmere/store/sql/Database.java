@@ -92,6 +92,7 @@ public final class Database implements Closeable {
     private final Path file;
     private final Path journal;
     private final Scrubber scrubber;
+    private final StatementCache statements;
     private boolean inTransaction;
     private boolean erasureFailed;
     private boolean refusesChanges;
@@ -108,6 +109,7 @@ public final class Database implements Closeable {
             throw failure(e);
         }
         scrubber = new Scrubber(connection, file);
+        statements = new StatementCache(connection);
     }
 
     /** False too if only its {@link MendedCopy} is left, which an opening puts in its place. */
@@ -202,11 +204,14 @@ public final class Database implements Closeable {
     }
 
     public <T> List<T> query(String sql, Row<T> reader, Object... values) throws IOException {
-        try (PreparedStatement statement = prepare(sql, values);
-                ResultSet row = statement.executeQuery()) {
-            var rows = new ArrayList<T>();
-            while (row.next()) rows.add(reader.read(row));
-            return rows;
+        try {
+            return statements.<List<T>, Malformed>run(sql, values, statement -> {
+                try (ResultSet row = statement.executeQuery()) {
+                    var rows = new ArrayList<T>();
+                    while (row.next()) rows.add(reader.read(row));
+                    return rows;
+                }
+            });
         } catch (SQLException | Malformed e) {
             throw failure(e);
         }
@@ -416,19 +421,11 @@ public final class Database implements Closeable {
     }
 
     private void execute(String sql, @Nullable Object... values) throws IOException {
-        try (PreparedStatement statement = prepare(sql, values)) {
-            statement.execute();
+        try {
+            var _ = statements.run(sql, values, PreparedStatement::execute);
         } catch (SQLException e) {
             throw failure(e);
         }
-    }
-
-    private PreparedStatement prepare(String sql, @Nullable Object[] values) throws SQLException {
-        PreparedStatement statement = connection.prepareStatement(sql);
-        for (int i = 0; i < values.length; i++) {
-            statement.setObject(i + 1, values[i] instanceof Id id ? id.reveal() : values[i]);
-        }
-        return statement;
     }
 
     private boolean isDamage(SQLException failure) throws IOException {
