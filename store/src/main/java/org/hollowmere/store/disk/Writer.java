@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
@@ -26,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores records, with group commit: whoever gets the disk's lock commits all that are waiting, so those that arrive
- * during one sync share the next. Any thread may use it, and its callers bound the queue.
+ * Stores records, with group commit: one caller at a time leads, and commits all that are waiting, so those that arrive
+ * during one sync share the next. The others never take the disk's lock. Any thread may use it, and its callers bound the queue.
  */
 public final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger("store");
@@ -40,6 +42,9 @@ public final class Writer {
 
         @Nullable
         Holding result;
+
+        /** Set when all that must precede its receipt is done. */
+        volatile boolean isSettled;
 
         boolean stored;
 
@@ -60,6 +65,9 @@ public final class Writer {
     private final Shelf shelf;
     private final Runnable onChange;
     private final Queue<Job> waiting = new ConcurrentLinkedQueue<>();
+    /** It completes when the present leader has finished. */
+    private final AtomicReference<@Nullable CompletableFuture<Void>> turn = new AtomicReference<>();
+
     private volatile OptionalLong failedAt = OptionalLong.empty();
 
     public Writer(Shelf shelf, Runnable onChange) {
@@ -72,10 +80,13 @@ public final class Writer {
         List<Job> jobs = offers.stream().map(Job::new).toList();
         waiting.addAll(jobs);
         try {
-            return shelf.use(table -> {
-                while (jobs.stream().anyMatch(job -> job.result == null)) commit(table);
-                return jobs.stream().map(job -> requireNonNull(job.result)).toList();
-            });
+            do {
+                var mine = new CompletableFuture<Void>();
+                CompletableFuture<Void> leaders = turn.compareAndExchange(null, mine);
+                if (leaders == null) lead(jobs, mine);
+                else Futures.await(leaders);
+            } while (!jobs.stream().allMatch(job -> job.isSettled));
+            return jobs.stream().map(job -> requireNonNull(job.result)).toList();
         } catch (IOException | RuntimeException e) {
             waiting.removeAll(new HashSet<>(jobs));
             throw e;
@@ -94,7 +105,25 @@ public final class Writer {
         }
     }
 
-    private void commit(RecordTable table) throws IOException {
+    /** If it fails, the others lead in turn, and so each finds out whether the disk is still open. */
+    private void lead(List<Job> jobs, CompletableFuture<Void> mine) throws IOException {
+        try {
+            var _ = shelf.use(table -> {
+                while (jobs.stream().anyMatch(job -> job.result == null)) settle(commit(table));
+                settle(jobs);
+                return true;
+            });
+        } finally {
+            turn.set(null);
+            mine.complete(null);
+        }
+    }
+
+    private static void settle(List<Job> jobs) {
+        for (Job job : jobs) job.isSettled = true;
+    }
+
+    private List<Job> commit(RecordTable table) throws IOException {
         var batch = new ArrayList<Job>(List.of(waiting.remove()));
         var results = new ArrayList<Holding>();
         try {
@@ -118,14 +147,14 @@ public final class Writer {
             if (e instanceof Database.Damaged || e instanceof RuntimeException) throw e;
             if (!isFailing()) LOG.warn("Cannot store mail: {}", e.getMessage());
             failedAt = OptionalLong.of(Platform.current().nanoTime());
-            return;
+            return batch;
         }
         for (int i = 0; i < batch.size(); i++) batch.get(i).result = results.get(i);
         List<Entry> stored = batch.stream()
                 .filter(job -> job.stored)
                 .map(job -> job.offer.entry)
                 .toList();
-        if (stored.isEmpty()) return;
+        if (stored.isEmpty()) return batch;
 
         onChange.run();
         stored.forEach(shelf.watchers()::onStored);
@@ -133,6 +162,7 @@ public final class Writer {
         for (Entry entry : stored) {
             if (entry.floor().isPresent()) eraseBelowFloor(table, entry.box());
         }
+        return batch;
     }
 
     /** The second commit. Only a clock that is read after the first shows that a record was on the disk by its deadline. */

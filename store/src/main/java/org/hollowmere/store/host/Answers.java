@@ -58,7 +58,7 @@ final class Answers {
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
             Standing before = host.standing();
-            Response response = answer(caller, envelope.request(), before);
+            Response response = answer(caller, envelope.request(), before, server);
             if (server.mayHold()
                     && envelope.request() instanceof Request.Watch watch
                     && response instanceof Response.Listing listing
@@ -80,7 +80,8 @@ final class Answers {
         }
     }
 
-    private Response answer(Address caller, Request request, Standing standing) throws IOException, Malformed {
+    private Response answer(Address caller, Request request, Standing standing, RpcTransport.Server server)
+            throws IOException, Malformed {
         boolean isPeer = standing.view().runOf(caller).isPresent();
         if (request instanceof Request.Hello(boolean news)) {
             if (isPeer ? news : standing.view().formers().contains(caller)) host.onNewsFrom(caller);
@@ -97,7 +98,7 @@ final class Answers {
         boolean serving = standing.state() == Standing.State.SERVING;
         Response notAllowed = Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
         return switch (request) {
-            case Request.Put(byte[] credential, List<byte[]> records) -> put(credential, records);
+            case Request.Put(byte[] credential, List<byte[]> records) -> put(credential, records, server);
             case Request.Check(List<RecordId> ids) -> new Response.Holdings(reads.check(ids, !isPeer));
             case Request.Get(List<RecordId> ids) -> reads.get(ids, !isPeer);
             case Request.ListLog(byte[] _, Selection selection, Place after)
@@ -154,13 +155,15 @@ final class Answers {
         };
     }
 
-    private Response put(byte[] credential, List<byte[]> records) throws IOException, Malformed {
+    private Response put(byte[] credential, List<byte[]> records, RpcTransport.Server server)
+            throws IOException, Malformed {
         Today today = parts.network().today();
         var offers = new ArrayList<Writer.Offer>();
         for (byte[] bytes : records) {
             Entry entry = policy.verify(bytes);
             offers.add(new Writer.Offer(entry, policy.admit(entry, credential, today)));
         }
+        server.onCommitting();
         return new Response.Holdings(parts.writer().store(offers));
     }
 

@@ -85,6 +85,9 @@ public interface RpcTransport {
             return false;
         }
 
+        /** From now on the request only waits for a commit, which more requests could share. At most once. */
+        default void onCommitting() {}
+
         /**
          * There is nothing to say yet. The server drops this response, and asks again when the future completes. It completes the
          * future itself after the limit, or if it will wait no longer.

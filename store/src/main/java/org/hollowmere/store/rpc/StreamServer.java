@@ -33,8 +33,11 @@ import org.jspecify.annotations.Nullable;
  * held most for longest is ended, as in longest-queue drop, and never the newcomer's short answer.
  */
 public final class StreamServer {
-    /** Most of them wait for the disk, where writes that wait together share a commit. */
-    private static final int THREADS = 16;
+    /** More would starve the router's own thread, in a flood of proofs to check. */
+    private static final int MAX_WORKING = 16;
+
+    /** With those that only wait for a commit, and so the most that can share one. */
+    private static final int MAX_THREADS = 256;
 
     /** The strangers' budget and one hostile member's together leave room in the 6 MiB that streams may have in flight. */
     private static final int STRANGERS_BYTES = 2 << 20;
@@ -117,13 +120,14 @@ public final class StreamServer {
     private final Budget strangers = new Budget(STRANGERS_BYTES, STRANGER_WINDOW_BYTES);
     private final Map<Address, Budget> members = new HashMap<>();
     private int working;
+    private int committing;
 
     public StreamServer(RouterLoop loop, RpcTransport.Service service) {
         this(
                 loop,
                 Deadline::monotonicClock,
-                Executors.newFixedThreadPool(
-                        THREADS, Thread.ofPlatform().name("host").daemon().factory()),
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("host").daemon().factory()),
                 service);
     }
 
@@ -221,7 +225,7 @@ public final class StreamServer {
     }
 
     private void dispatch() {
-        while (working < THREADS && !ready.isEmpty()) {
+        while (working < MAX_WORKING && working + committing < MAX_THREADS && !ready.isEmpty()) {
             Caller caller = ready.iterator().next();
             ready.remove(caller);
             working++;
@@ -237,6 +241,7 @@ public final class StreamServer {
         private final Address peer;
         private final byte[] request;
         private final boolean mayHold;
+        private boolean isCommitting;
         private @Nullable CompletableFuture<Void> held;
 
         Work(Caller caller, Address peer, byte[] request) {
@@ -254,10 +259,21 @@ public final class StreamServer {
                 loop.execute(hold == null ? () -> onResponse(caller, response) : () -> onHeld(caller, hold));
             } finally {
                 loop.execute(() -> {
-                    working--;
+                    if (isCommitting) committing--;
+                    else working--;
                     dispatch();
                 });
             }
+        }
+
+        @Override
+        public void onCommitting() {
+            isCommitting = true;
+            loop.execute(() -> {
+                working--;
+                committing++;
+                dispatch();
+            });
         }
 
         @Override
