@@ -64,6 +64,7 @@ final class RecordTable implements Holdings, Closeable {
     static final int INDEX_BYTES = 24 << 10;
 
     private static final int PAGE_BYTES = 4096;
+    private static final int WIDE_CACHE_KIB = 24 << 10;
     private static final int ROWS_AT_ONCE = 16;
     private static final int MAX_MEASURED_PARTS = 8192;
 
@@ -130,6 +131,11 @@ final class RecordTable implements Holdings, Closeable {
                 .orElse(List.of());
         database.dropStatistics();
         measureDisk();
+    }
+
+    /** For a host, whose commits have hundreds of records. */
+    void widenCache() throws IOException {
+        database.setCacheKib(WIDE_CACHE_KIB);
     }
 
     void checkStructure() throws IOException {

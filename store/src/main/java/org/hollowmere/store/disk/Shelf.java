@@ -211,6 +211,7 @@ public final class Shelf implements Closeable {
                 Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), policy, files, policy.diskReserve());
         try {
             opened.load();
+            opened.widenCache();
             Optional<Label> found = opened.label();
             label = found.isPresent() ? label.after(found.get()) : label.with(Trust.EMPTY);
             if (!found.equals(Optional.of(label))) opened.save(label);

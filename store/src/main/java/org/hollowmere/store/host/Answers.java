@@ -99,8 +99,9 @@ final class Answers {
         Response notAllowed = Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
         return switch (request) {
             case Request.Put(byte[] credential, List<byte[]> records) -> put(credential, records, server);
-            case Request.Check(List<RecordId> ids) -> new Response.Holdings(reads.check(ids, !isPeer));
-            case Request.Get(List<RecordId> ids) -> reads.get(ids, !isPeer);
+            case Request.Check(List<RecordId> ids) ->
+                new Response.Holdings(atDisk(server).check(ids, !isPeer));
+            case Request.Get(List<RecordId> ids) -> atDisk(server).get(ids, !isPeer);
             case Request.ListLog(byte[] _, Selection selection, Place after)
             when selection.kinds().isEmpty() ->
                 isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0) : notAllowed;
@@ -122,14 +123,14 @@ final class Answers {
                                         scan.credential(),
                                         host.isVouchedFor())
                                 .isPresent()
-                        ? reads.scan(scan)
+                        ? atDisk(server).scan(scan)
                         : notAllowed;
             case Request.Watch(byte[] credential, Selection selection, Place after, int _) -> {
                 // What a host copies while it catches up is not news, and may be overdue.
                 if (!serving) yield Response.Declined.as(Refusal.Reason.CATCHING_UP);
                 yield policy.mayList(caller, selection, credential, host.isVouchedFor())
                                 .equals(Optional.of(selection))
-                        ? reads.newer(selection, after)
+                        ? atDisk(server).newer(selection, after)
                         : notAllowed;
             }
             case Request.PutChunk chunk -> putChunk(chunk);
@@ -155,6 +156,11 @@ final class Answers {
         };
     }
 
+    private Reads atDisk(RpcTransport.Server server) {
+        server.onWaitingForDisk();
+        return reads;
+    }
+
     private Response put(byte[] credential, List<byte[]> records, RpcTransport.Server server)
             throws IOException, Malformed {
         Today today = parts.network().today();
@@ -163,7 +169,7 @@ final class Answers {
             Entry entry = policy.verify(bytes);
             offers.add(new Writer.Offer(entry, policy.admit(entry, credential, today)));
         }
-        server.onCommitting();
+        server.onWaitingForDisk();
         return new Response.Holdings(parts.writer().store(offers));
     }
 

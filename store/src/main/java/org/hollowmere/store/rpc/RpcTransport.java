@@ -85,8 +85,8 @@ public interface RpcTransport {
             return false;
         }
 
-        /** From now on the request only waits for a commit, which more requests could share. At most once. */
-        default void onCommitting() {}
+        /** From now on the request only waits for its turn at the disk, and need keep no other from being checked. At most once. */
+        default void onWaitingForDisk() {}
 
         /**
          * There is nothing to say yet. The server drops this response, and asks again when the future completes. It completes the

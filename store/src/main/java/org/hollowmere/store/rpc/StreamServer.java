@@ -36,7 +36,7 @@ public final class StreamServer {
     /** More would starve the router's own thread, in a flood of proofs to check. */
     private static final int MAX_WORKING = 16;
 
-    /** With those that only wait for a commit, and so the most that can share one. */
+    /** With those that only wait for the disk, and so the most that can share a commit. */
     private static final int MAX_THREADS = 256;
 
     /** The strangers' budget and one hostile member's together leave room in the 6 MiB that streams may have in flight. */
@@ -120,7 +120,7 @@ public final class StreamServer {
     private final Budget strangers = new Budget(STRANGERS_BYTES, STRANGER_WINDOW_BYTES);
     private final Map<Address, Budget> members = new HashMap<>();
     private int working;
-    private int committing;
+    private int atDisk;
 
     public StreamServer(RouterLoop loop, RpcTransport.Service service) {
         this(
@@ -225,7 +225,7 @@ public final class StreamServer {
     }
 
     private void dispatch() {
-        while (working < MAX_WORKING && working + committing < MAX_THREADS && !ready.isEmpty()) {
+        while (working < MAX_WORKING && working + atDisk < MAX_THREADS && !ready.isEmpty()) {
             Caller caller = ready.iterator().next();
             ready.remove(caller);
             working++;
@@ -241,7 +241,7 @@ public final class StreamServer {
         private final Address peer;
         private final byte[] request;
         private final boolean mayHold;
-        private boolean isCommitting;
+        private boolean isAtDisk;
         private @Nullable CompletableFuture<Void> held;
 
         Work(Caller caller, Address peer, byte[] request) {
@@ -259,7 +259,7 @@ public final class StreamServer {
                 loop.execute(hold == null ? () -> onResponse(caller, response) : () -> onHeld(caller, hold));
             } finally {
                 loop.execute(() -> {
-                    if (isCommitting) committing--;
+                    if (isAtDisk) atDisk--;
                     else working--;
                     dispatch();
                 });
@@ -267,11 +267,11 @@ public final class StreamServer {
         }
 
         @Override
-        public void onCommitting() {
-            isCommitting = true;
+        public void onWaitingForDisk() {
+            isAtDisk = true;
             loop.execute(() -> {
                 working--;
-                committing++;
+                atDisk++;
                 dispatch();
             });
         }

@@ -9,7 +9,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -267,6 +266,11 @@ public final class Database implements Closeable {
         refusesChanges = true;
     }
 
+    /** A transaction that changes more pages than fit its cache syncs the journal each time that fills. It is freed after each. */
+    public void setCacheKib(int kib) throws IOException {
+        execute("PRAGMA cache_size = -" + kib);
+    }
+
     public boolean isInTransaction() {
         return inTransaction;
     }
@@ -422,7 +426,7 @@ public final class Database implements Closeable {
 
     private void execute(String sql, @Nullable Object... values) throws IOException {
         try {
-            var _ = statements.run(sql, values, PreparedStatement::execute);
+            statements.once(sql, values);
         } catch (SQLException e) {
             throw failure(e);
         }

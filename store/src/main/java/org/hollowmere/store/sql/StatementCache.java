@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import org.hollowmere.core.wire.Id;
 import org.jspecify.annotations.Nullable;
 
-/** The prepared statements that were last used, since SQLite takes longer to compile a lookup than to run it. They end with the connection. */
+/** The prepared queries that were last used, since SQLite takes longer to compile a lookup than to run it. They end with the connection. */
 final class StatementCache {
     private static final int MAX_IDLE = 64;
 
@@ -30,9 +30,7 @@ final class StatementCache {
         if (statement == null) statement = connection.prepareStatement(sql);
         PreparedStatement unwanted = statement;
         try {
-            for (int i = 0; i < values.length; i++) {
-                statement.setObject(i + 1, values[i] instanceof Id id ? id.reveal() : values[i]);
-            }
+            bind(statement, values);
             T result = use.of(statement);
             if (values.length > 0) {
                 statement.clearParameters();
@@ -42,6 +40,20 @@ final class StatementCache {
             return result;
         } finally {
             if (unwanted != null) unwanted.close();
+        }
+    }
+
+    /** For a change, whose cost is in its pages. */
+    void once(String sql, @Nullable Object[] values) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            bind(statement, values);
+            statement.execute();
+        }
+    }
+
+    private static void bind(PreparedStatement statement, @Nullable Object[] values) throws SQLException {
+        for (int i = 0; i < values.length; i++) {
+            statement.setObject(i + 1, values[i] instanceof Id id ? id.reveal() : values[i]);
         }
     }
 }

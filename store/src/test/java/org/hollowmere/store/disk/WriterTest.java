@@ -49,8 +49,11 @@ class WriterTest {
                 Polling.await(
                         "the writers",
                         () -> writers.stream()
-                                .allMatch(it -> it.getState() == Thread.State.BLOCKED
-                                        && it.getStackTrace()[0].getMethodName().equals("use")));
+                                .allMatch(it -> it.getState() == Thread.State.TIMED_WAITING
+                                        || (it.getState() == Thread.State.BLOCKED
+                                                && it.getStackTrace()[0]
+                                                        .getMethodName()
+                                                        .equals("use"))));
             }
             for (Thread writer : writers) writer.join();
         }
