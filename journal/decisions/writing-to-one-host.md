@@ -1,7 +1,5 @@
 # Writing to one host
 
-**The first point of this decision has been reversed**: [it broke two promises](../bugs/tip-sealed-on-one-hosts-word.md), and a tip again needs two hosts' word. So tips go unsent about as often as in the table's columns "at first"; that was not measured again. The rest stands.
-
 **The problem.** On [the store](one-replicated-store.md), a source could not send three or four times as often as at `179b17f6`, in the same simulated stories. A newsroom of two hosts, the old default, stopped while either was down.
 
 ## Where the stories failed

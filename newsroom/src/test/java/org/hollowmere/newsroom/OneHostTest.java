@@ -15,7 +15,6 @@ import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Standing;
-import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** While one of two hosts is down, a desk still fetches tips. Nothing is sealed under the other's roster. */
+/** While one of two hosts is down, tips still travel. Nothing rests on the other's roster unless a source has agreed to it. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class OneHostTest {
@@ -43,38 +42,20 @@ class OneHostTest {
     }
 
     @Test
-    void nothingIsSealedOnItsWordEvenWithConsent() throws Exception {
+    void aSourceWhoAgreesCanWriteAndADeskReadsIt() throws Exception {
         newsroom.stop(2);
+        SourceSession visit = newsroom.visitWithoutReading(source);
+        assertThat(visit.rosterWarning()).contains(Text.of("source_one_roster"));
+        assertThat(visit.needsConsent()).isTrue();
+        visit.allowProvisional(true);
 
-        assertThatNothingIsSealed(newsroom.visitWithoutReading(source));
+        SourceSession.Sent sent = visit.send("tip", List.of(), Upload.ProgressListener.NONE);
 
-        assertThat(newsroom.itemsAt(1)).isEmpty();
-    }
-
-    /** A new host has the roster too, though it cannot catch up. */
-    @Test
-    void aSourceWhoAgreesCanWriteAndADeskReadsIt(@TempDir Path root) throws Exception {
-        try (var three = new FakeNewsroom(root, 3)) {
-            JournalistStore desk = three.hire("Ada");
-            three.awaitCaughtUp();
-            three.stop(2);
-            three.stop(3);
-            Disks.wipe(three.disk(3));
-            three.start(3);
-            Polling.await("it to copy", () -> three.host(3).store().isVouchedFor());
-            SourceSession visit = three.visitWithoutReading(source);
-            assertThat(visit.rosterWarning()).contains(Text.of("source_one_roster"));
-            assertThat(visit.needsConsent()).isTrue();
-            visit.allowProvisional(true);
-
-            SourceSession.Sent sent = visit.send("tip", List.of(), Upload.ProgressListener.NONE);
-
-            assertThat(sent.isConfirmed()).isFalse();
-            assertThat(sent.readers()).containsExactly("Ada");
-            assertThat(sent.describe()).contains(Text.of("sent_provisional"));
-            assertThat(three.sync(desk)).contains(Text.of("warning_incomplete"));
-            assertThat(FakeNewsroom.texts(desk)).containsExactly("tip");
-        }
+        assertThat(sent.state()).isEqualTo("one_disk");
+        assertThat(sent.readers()).containsExactly("Ada");
+        assertThat(sent.describe()).contains(Text.of("sent_provisional"));
+        assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
     }
 
     @Test
@@ -111,17 +92,18 @@ class OneHostTest {
         SourceThread thread = visit.read();
         assertThat(thread.replies()).isEmpty();
         assertThat(thread.warnings()).contains(Text.of("source_reply_withheld"), Text.of("source_incomplete"));
+        visit.allowProvisional(true);
+        visit.send("last", List.of(), Upload.ProgressListener.NONE);
 
         newsroom.start(2);
         newsroom.awaitCaughtUp();
-        visit.send("last", List.of(), Upload.ProgressListener.NONE);
         newsroom.sync(ada);
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "from Ben", "last");
         assertThat(visit.read().replies()).hasSize(1);
     }
 
     @Test
-    void aHostThatHasRestartedIsNeitherWrittenToNorReadAlone() throws Exception {
+    void aHostThatHasRestartedTakesATipButIsNotReadAlone() throws Exception {
         newsroom.send(source, "tip");
         newsroom.stop(2);
         newsroom.stop(1);
@@ -131,22 +113,18 @@ class OneHostTest {
                 () -> newsroom.host(1).store().standing().state().isDonor());
 
         SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
-        assertThatNothingIsSealed(visit);
+        assertThat(visit.rosterWarning()).contains(Text.of("source_unchecked_roster"));
+        visit.allowProvisional(true);
+        assertThat(visit.send("provisional", List.of(), Upload.ProgressListener.NONE)
+                        .state())
+                .isEqualTo("one_disk");
         assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_catching_up"));
         assertThat(FakeNewsroom.texts(ada)).isEmpty();
 
         newsroom.start(2);
         newsroom.awaitCaughtUp();
         newsroom.sync(ada);
-        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
-    }
-
-    private static void assertThatNothingIsSealed(SourceSession visit) {
-        assertThat(visit.rosterWarning()).contains(Text.of("source_lone_roster"));
-        assertThat(visit.needsConsent()).isFalse();
-        visit.allowProvisional(true);
-        assertThatThrownBy(() -> visit.send("unsent", List.of(), Upload.ProgressListener.NONE))
-                .hasMessageStartingWith(Text.of("problem_lone_roster"));
+        assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "provisional");
     }
 
     @Test

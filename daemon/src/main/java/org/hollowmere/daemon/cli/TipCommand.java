@@ -243,7 +243,7 @@ final class TipCommand implements Callable<Integer> {
         private void warn(SourceSession visit) throws Problem {
             Optional<String> warning = visit.rosterWarning();
             if (warning.isEmpty()) return;
-            requireConsent(warning.get(), consents(sendUnchecked) || !visit.isRosterVouchedFor(), SEND_UNCHECKED);
+            requireConsent(warning.get(), consents(sendUnchecked) || visit.needsConsent(), SEND_UNCHECKED);
         }
 
         private boolean consents(@Nullable Boolean option) throws Problem {

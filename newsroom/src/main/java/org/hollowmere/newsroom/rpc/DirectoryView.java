@@ -11,10 +11,8 @@ import org.hollowmere.store.client.Quorum;
  *
  * @param week the first whose prekeys were asked for
  * @param omitsHirings whether one host has shown some that no other would store
- * @param isSeconded whether two hosts have shown it: two with used disks, or one that serves and a new one. Otherwise a single
- *     old disk or hostile host could bring back a journalist, so nothing is sealed under it.
  */
-public record DirectoryView(KeyDirectory directory, int week, Quorum quorum, boolean omitsHirings, boolean isSeconded) {
+public record DirectoryView(KeyDirectory directory, int week, Quorum quorum, boolean omitsHirings) {
     /** Whether two hosts match, so that one hostile host cannot have chosen it. */
     public boolean hasTwoHosts() {
         return quorum.assurance().isAtLeast(Assurance.TWO_HOSTS);

@@ -290,8 +290,6 @@ public final class HostGroup {
                 patience(Assurance.ALL),
                 page -> page.found().forEach(each -> found.put(each.entry().id(), each))));
         boolean hasTwo = last.complete().assurance().isAtLeast(Assurance.TWO_HOSTS);
-        boolean isSeconded =
-                hasTwo || (anyServes(last.complete()) && found.values().stream().anyMatch(it -> it.holders() > 1));
         if (!hasTwo && found.isEmpty()) throw whyNot(last.complete());
 
         var shared = new ArrayList<NewsroomRecord>();
@@ -307,7 +305,7 @@ public final class HostGroup {
         remembered.stream()
                 .filter(entry -> !found.containsKey(records.entryOf(entry).id()))
                 .forEach(lone::add);
-        List<NewsroomRecord> unproved = isSeconded && write(lone).isAtLeast(Assurance.TWO_HOSTS)
+        List<NewsroomRecord> unproved = hasTwo && write(lone).isAtLeast(Assurance.TWO_HOSTS)
                 ? List.of()
                 : lone.stream().filter(HostGroup::isHiring).toList();
         lone.removeAll(unproved);
@@ -318,10 +316,10 @@ public final class HostGroup {
                         ? whyNot(last.complete())
                         : Text.problem(anyServes(last.complete()) ? "no_roster" : "catching_up"));
         if (learn(directory.roster()).terms().number() < oldestRoster) throw Text.problem("old_roster");
-        if (isSeconded) return new DirectoryView(directory, week, last.complete(), !unproved.isEmpty(), true);
+        if (hasTwo) return new DirectoryView(directory, week, last.complete(), !unproved.isEmpty());
         shared.addAll(unproved);
         return new DirectoryView(
-                NewsroomRecord.directoryOf(newsroom(), shared).orElseThrow(), week, last.complete(), false, false);
+                NewsroomRecord.directoryOf(newsroom(), shared).orElseThrow(), week, last.complete(), false);
     }
 
     private static boolean isHiring(NewsroomRecord record) {
