@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -56,6 +57,29 @@ class OneHostTest {
         assertThat(sent.describe()).contains(Text.of("sent_provisional"));
         assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+    }
+
+    @Test
+    void aSourceWhoHasAgreedInAdvanceIsShownAWarningThatIsNew() throws Exception {
+        SourceSession visit = newsroom.visit(source);
+        visit.allowProvisional(true);
+        assertThat(visit.rosterWarning()).isEmpty();
+        newsroom.stop(2);
+        var shown = new ArrayList<String>();
+
+        visit.send("tip", List.of(), Upload.ProgressListener.NONE, new SourceSession.Dialog() {
+            @Override
+            public void onConfirmed(SourceSession.Sent sent) {
+                shown.add(sent.state());
+            }
+
+            @Override
+            public void onAcceptedWarning(String warning) {
+                shown.add(warning);
+            }
+        });
+
+        assertThat(shown).containsExactly(Text.of("source_one_roster"), "one_disk");
     }
 
     @Test

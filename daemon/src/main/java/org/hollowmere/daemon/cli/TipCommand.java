@@ -227,6 +227,11 @@ final class TipCommand implements Callable<Integer> {
                     public void onNewWarning(String warning) throws Problem {
                         warn(visit);
                     }
+
+                    @Override
+                    public void onAcceptedWarning(String warning) {
+                        System.err.println(warning);
+                    }
                 };
                 try {
                     SourceSession.Sent sent = visit.send(text, attachments, new ProgressLines(output), dialog);
