@@ -34,13 +34,13 @@ async def two_hosts_one_down_one_restarted(room: Room) -> None:
     nothing = refused.code and refused.says("nothing was sent", "Nothing was sent")
     room.claim("T57", refused.code and agreed.code, "nothing is sealed on one host's word, even with consent", agreed)
     room.claim("T64", nothing, "without consent nothing is sealed on one host's word", refused)
-    told = agreed.says("cannot check") and agreed.says("nothing was sent", "Nothing was sent")
-    room.claim("T57", told, "and the source is told so, and why", agreed)
+    told = not agreed.code and agreed.says("cannot check") and agreed.rows[-1]["state"] == "one_disk"
+    room.claim("T20", told, "with consent it is sent, after a warning, and said to be on one disk", agreed)
     two.start()
     await room.settled()
     inbox = await room.inbox("Ada")
     room.claim("T1", whole(inbox, before), "the earlier tip arrives once both are back", inbox)
-    room.claim("T57", not inbox.row(agreed.msg) and not inbox.row(refused.msg), "neither refused tip does", inbox)
+    room.claim("T20", whole(inbox, agreed) and not inbox.row(refused.msg), "so does the provisional one, alone", inbox)
 
 
 @story("hosts")
