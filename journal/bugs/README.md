@@ -10,7 +10,6 @@ Written by `scripts/journal-index`.
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [A tip becomes provisional without the warning](provisional-without-warning.md)
 - [On real processes an outage's p99 is ten times the floor](real-outage-is-slow.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
@@ -18,6 +17,8 @@ Written by `scripts/journal-index`.
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
+- [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
@@ -351,6 +352,7 @@ Written by `scripts/journal-index`.
 - [A router answered a private address](private-address-answered.md)
 - [A new network promoted too many floodfills](promotion-draws-twice.md)
 - [A host with an old disk can release a held-back tip to a removed journalist](provisional-tip-released.md)
+- [A tip becomes provisional without the warning](provisional-without-warning.md)
 - [`publish` failed just after an only host had restarted, and advised `--abandon`](publish-fails-after-only-host-restarts.md)
 - [`publish` gave a removal to hosts that could not vouch for their roster](publish-through-stale-hosts.md)
 - [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](publish.md)
@@ -482,7 +484,6 @@ Written by `scripts/journal-index`.
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
-- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)

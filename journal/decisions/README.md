@@ -64,6 +64,7 @@ Written by `scripts/journal-index`.
 - [Pages that keep a hurried source safe](newsroom-safe-defaults.md)
 - [Small files first, and leaving a dead host on a slow line](newsroom-transfers.md)
 - [Telling people only what is known](newsroom-what-is-known.md)
+- [One address under load](one-address-under-load.md)
 - [One congestion controller](one-controller.md)
 - [One harness for every black-box check](one-harness.md)
 - [One class decides what is believed of the table](one-judge-of-the-table.md)

@@ -20,7 +20,6 @@ Written by `scripts/journal-index`.
 - [Tests changed with the redesign of membership](changed-tests-membership.md)
 - [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
 - [Changed tests of hosts and administrators, after the move onto the store](changed-tests-newsroom-hosts.md)
-- [Changed tests: nothing is sealed on one host's word](changed-tests-one-hosts-word.md)
 - [Tests changed when places came to be counted](changed-tests-places.md)
 - [The tests that changed with the work on relays](changed-tests-relay.md)
 - [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)

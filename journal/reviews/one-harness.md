@@ -141,7 +141,7 @@ It breaks in one old history: [a tip became provisional without a warning](../bu
 | histories | with a broken rule | the same rules broke, as often |
 | --- | --- | --- |
 | 44 of the router's checker | 10 | all |
-| 38 of the newsroom's | 15 | all but the one with the new T20 |
+| 38 of the newsroom's | 15 | all, and in two the new T20 or the new T10 broke as well |
 | 4 of the audit's, converted by a script | 1 | all, with the same counts of undisturbed messages and the same times for restarts |
 
 No history of the first newsroom checker was left to compare.
@@ -152,12 +152,31 @@ Real histories were also changed in one place at random, by dropping, repeating 
 | --- | --- | --- | --- | --- |
 | the audit's `short` | 694 | 185 | 25 | 0 |
 | the router's `storm` | 730 | 240 | 13 | 3, all for the `ack` above, which is mended |
-| the newsroom's `load2` | 325 | 28 | 1 | 0 |
+| the newsroom's `load2` | 2,342 | 234 | 10 | 0 |
 
 ## Restored and added afterwards
 
 - **T19 and T54** again make [the claims of 179b17f6](../bugs/store-gave-up-two-claims.md), and break. Beside them, T19's weaker claim now also accepts a confirmed tip.
 - **R72** has a rule and the plan `slow-hosts`.
 - **"A reply may be waiting"** must come with "there may be more", never with "No reply is waiting", and must be gone at the end. It excuses nothing by itself.
-- **A changed story.** `two_hosts_one_down_one_restarted` required one tip to be both refused (T57) and sent (T20). [The product now refuses](../bugs/tip-sealed-on-one-hosts-word.md).
-  Its two claims of T20 became two of T57: the source is told why nothing was sent, and the tip never arrives. `three_hosts_one_down_both_restarted` still makes both claims of T20.
+
+`two_hosts_one_down_one_restarted` still requires one tip to be both refused (T57) and sent (T20), as it did before. Which of the two is wrong is [an open question](../bugs/tip-sealed-on-one-hosts-word.md).
+
+## The first runs
+
+They tried the harness, and are no verdict on the product: up to six networks shared four cores, and each ran once, on one of three commits of that hour.
+
+| suite | plan, and seed | result |
+| --- | --- | --- |
+| `audit` | `short` 1, sharing two cores with another network and a judge | Broke R2, R11, R13 and R38, all on time. Its control also showed that the port searched no logs, which was mended |
+| `audit` | `short` 1, twice, on two cores of its own. With 16 routers: `storm` 1 for two minutes, `overload` 71002, `wiped` 71002 | kept |
+| `small` | `public --quick` 1 | kept |
+| `router` | `manners`, `storm` and `bridges` (both shortened), and betrayals with freezes and slow readers, 71001. `full-disk` and `slow-hosts`, 71002 | kept |
+| `newsroom` | 13 stories, of every plan, 71001 and 71002 | Only the restored T19 and T54 broke |
+| `newsroom` | `load3` 71001, shortened | **T20** |
+| `newsroom` | `rounds2` shortened, and `scripted3` cut off in its last readings, 71001 | Only the two conditions that were then replaced |
+| `newsroom` | `rounds3` 71002, shortened | **[T7](../bugs/tips-shown-in-the-wrong-order.md)**. Also T16, by a mistake of the merge: it forbade telling a source that a removed journalist's reply is hidden |
+| `newsroom` | `power` 71002, shortened | T1, T9 and T55, by a mistake of the port: it moved the crowd's equal times apart by a microsecond. With the times restored the same history is kept |
+| `powercut` | `mailboxes`, shortened, 71001 and 71002; the control | 18,491 confirmed and none lost; the control lost 9,759 |
+| `bridges` | `site`, `prober`, `first-bridge-dead`, `no-bridge`, `narrow`, `conversation` | **`conversation` failed:** one tip took 9.7 s, where 8 are allowed |
+| `siege`, `cost` | Two attacks for 24 s; twelve routers for a minute | kept |

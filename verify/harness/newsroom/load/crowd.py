@@ -48,7 +48,8 @@ class Crowd(CommandLines):
             if not line:
                 raise RuntimeError("the crowd has ended: " + (args.out / "logs/crowd").read_text()[-500:])
             said = json.loads(line)
-            suspended = time.time() - now()  # Its times are by the wall clock.
+            # Its times are by the wall clock. The offset is rounded, so that equal times stay equal.
+            suspended = round(time.time() - now())
             said.update(t=said["t"] - suspended, since=said["since"] - suspended)
             if "swept" in said:
                 said["swept"] -= suspended

@@ -5,6 +5,7 @@ from typing import Any
 from common.suite import Forgery, Line, Sample, line
 from newsroom.forgeries import COUNTS, FILE, Changes, did, receipt, row_of, wrote
 from newsroom.sentences import (
+    AUTHOR_HAS_LEFT,
     ERASED_HERE,
     IF_BEFORE,
     LOST_LETTERS,
@@ -111,6 +112,13 @@ FORGERIES: list[tuple[str, Forgery]] = [
     ("T17 never-recovered", {"load": dict(hosts=2), "status": dict(out=f"{TWO_HOSTS}\nThe newsroom host is full")}),
 ]
 
-HARMLESS: list[Forgery] = [_break_before("6:30 PM"), {"load": dict(hosts=2), "status": dict(out=TWO_HOSTS)}]
+HARMLESS: list[Forgery] = [
+    _break_before("6:30 PM"),
+    {
+        "hers": wrote(19, "reply", "Cy", "hidden", dict(copies=2), thread="A"),
+        "first visit": dict(err=f"{COUNTS} {REPLIES_HIDDEN}: {AUTHOR_HAS_LEFT}"),
+    },
+    {"load": dict(hosts=2), "status": dict(out=TWO_HOSTS)},
+]
 
 ROUNDS_SAMPLE = Sample(CORRECT, FORGERIES, HARMLESS)

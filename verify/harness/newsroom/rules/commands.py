@@ -6,6 +6,7 @@ from common.history import NEVER
 from common.rules import Cases, Weight
 from newsroom.record import NewsroomRecord, host_warns, loaded, rule, says
 from newsroom.sentences import (
+    AUTHOR_HAS_LEFT,
     DESK_DAMAGED,
     FILES_LOST,
     FILES_MISSING,
@@ -74,11 +75,14 @@ def alarms_are_true(h: NewsroomRecord) -> Cases:
     of_the_set_up = [minute + IF_BEFORE for e in h.of["set_up"] for minute in e.minutes]
     for e in (e for e in h.commands if e.who):
         false = (
-            (says(e, *NEVER_TRUE, WRONG_DATE, "not one of this newsroom") and not e.days)
+            (says(e, *NEVER_TRUE, WRONG_DATE) and not e.days)
             or (says(e, *NOT_A_READER) and e.who != h.visitor)
             or (says(e, FILES_LOST) and not h.of["lost_disk"])
             or (says(e, LOST_LETTERS) and not says(e, *of_the_set_up) and not _faults_may_have_overlapped(h, e.t))
-            or (says(e, REPLIES_HIDDEN) and all(reply.who != h.visitor for reply in h.about(e, "reply")))
+            or (
+                says(e, REPLIES_HIDDEN, AUTHOR_HAS_LEFT)
+                and all(reply.who != h.visitor for reply in h.about(e, "reply"))
+            )
         )
         yield not false, e, e.words[-200:]
 
