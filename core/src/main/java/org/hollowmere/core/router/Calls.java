@@ -33,8 +33,6 @@ final class Calls implements Sleep {
     interface Device {
         void connect();
 
-        void openDestinations();
-
         void onOnline();
 
         boolean awaitsTunnels();
@@ -164,7 +162,7 @@ final class Calls implements Sleep {
         }
         if (phase == Phase.ASLEEP) device.connect();
         phase = Phase.CONNECTING;
-        device.openDestinations();
+
         endOfStep.after(PATIENCE_MILLIS);
     }
 

@@ -1,27 +1,12 @@
 package org.hollowmere.core.router;
 
-import java.util.random.RandomGenerator;
-import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
-import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Owns a destination that only has tunnels. Nobody knows its address, so nothing happens to it. */
 final class CoverDestination implements Destination.Listener {
-    private CoverDestination() {}
-
-    /** Null if the router may have no tunnels. */
-    static @Nullable Destination openOn(Router router, RandomGenerator random) {
-        try {
-            return router.open(Seed.generate(random), false, new CoverDestination());
-        } catch (Refused _) {
-            return null;
-        }
-    }
-
     @Override
     public void onReady() {}
 

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
@@ -25,7 +25,7 @@ import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An unpublished address on a device that sleeps. It is hosted anew for each call. In between, its streams and lookups wait,
+ * An unpublished address on a device that sleeps. It is hosted anew for each call that needs it. In between, its streams and lookups wait,
  * so no message is accepted whose 60 s could run out during a sleep.
  */
 final class SleepingDestination implements Destination {
@@ -38,19 +38,29 @@ final class SleepingDestination implements Destination {
     private final Timers timers;
     private final Calls calls;
     private final Runnable onClosed;
-    private final Seed keys;
+    private final Function<Listener, HostedDestination> host;
     private final Address address;
     private final Listener listener;
     private final Set<SleepingStream> waitingStreams = new LinkedHashSet<>();
     private final Queue<Lookup> waitingLookups = new ArrayDeque<>(0);
     private final LinkedHashMap<Address, SiteInvitation> invitations = new LinkedHashMap<>(0);
     private @Nullable Call call;
+
+    /** Whether the last call that hosted it had a use for it, as each has for the one that polls a mailbox. */
+    private boolean wasUsed;
+
     private boolean closed;
 
-    SleepingDestination(Timers timers, Calls calls, Seed keys, Address address, Listener listener, Runnable onClosed) {
+    SleepingDestination(
+            Timers timers,
+            Calls calls,
+            Function<Listener, HostedDestination> host,
+            Address address,
+            Listener listener,
+            Runnable onClosed) {
         this.timers = timers;
         this.calls = calls;
-        this.keys = keys;
+        this.host = host;
         this.address = address;
         this.listener = listener;
         this.onClosed = onClosed;
@@ -76,6 +86,7 @@ final class SleepingDestination implements Destination {
     /** The time for the answer counts from the next call. */
     @Override
     public void resolve(Address peer, long newerThan, Answer answer) {
+        needTunnels();
         Call current = usableCall();
         if (current != null) current.start(new Lookup(peer, newerThan, answer));
         else if (closed || waitingLookups.size() >= MAX_WAITING) timers.defer(() -> answer.onFailed(Reason.NOT_READY));
@@ -143,12 +154,14 @@ final class SleepingDestination implements Destination {
         waitingLookups.clear();
     }
 
-    void openOn(AssembledRouter router) {
-        try {
-            if (call == null) call = new Call(router);
-        } catch (Refused e) {
-            throw new IllegalStateException("a destination within the limit on tunnels was refused", e);
-        }
+    void onOnline() {
+        if (wasUsed || !waitingLookups.isEmpty() || waitingStreams.stream().anyMatch(SleepingStream::wantsRoom))
+            needTunnels();
+        serveWaiting();
+    }
+
+    boolean isHosted() {
+        return call != null;
     }
 
     /** A stream that has carried nothing waits for the next call. The others end. */
@@ -157,7 +170,7 @@ final class SleepingDestination implements Destination {
         call = null;
     }
 
-    void serveWaiting() {
+    private void serveWaiting() {
         Call current = usableCall();
         if (current == null) return;
         while (!waitingLookups.isEmpty()) current.start(waitingLookups.remove());
@@ -181,7 +194,9 @@ final class SleepingDestination implements Destination {
                         || call.streams.values().stream().anyMatch(stream -> stream.isInUse(now)));
     }
 
+    /** If it does not, it gets the tunnels for that as soon as it can. */
     boolean takesMessages() {
+        needTunnels();
         return usableCall() != null;
     }
 
@@ -191,6 +206,7 @@ final class SleepingDestination implements Destination {
         if (current == null) throw new Refused(Reason.NO_CAPACITY);
         Stream stream = current.hosted.connect(waiting.peer());
         waitingStreams.remove(waiting);
+        wasUsed = true;
         current.streams.put(stream, waiting);
         return stream;
     }
@@ -198,6 +214,12 @@ final class SleepingDestination implements Destination {
     void onEndedWhileWaiting(SleepingStream stream, Reason reason) {
         waitingStreams.remove(stream);
         timers.defer(() -> listener.onClosed(stream, reason));
+    }
+
+    private void needTunnels() {
+        if (call != null || closed || !calls.takesMessages()) return;
+        call = new Call();
+        wasUsed = false;
     }
 
     private @Nullable Call usableCall() {
@@ -219,9 +241,8 @@ final class SleepingDestination implements Destination {
         boolean hasHadTunnels;
         boolean ended;
 
-        Call(AssembledRouter router) throws Refused {
-            hosted = router.open(keys, false, this);
-            hosted.relaySample().putOffFor(3 * Calls.STEP_MILLIS);
+        Call() {
+            hosted = host.apply(this);
             invitations.values().forEach(hosted::useInvitation);
         }
 

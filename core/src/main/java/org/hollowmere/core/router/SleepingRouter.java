@@ -40,7 +40,7 @@ final class SleepingRouter implements Router, Calls.Device {
     /** What {@link #router} began with, until it has been online. Before that it has learnt nothing. */
     private byte @Nullable [] inheritedPeers;
 
-    /** Gives a call its tunnels if no destination is open, so that guards cannot tell when an application runs. */
+    /** Gives a call its tunnels if no destination needs any, so that it looks like the others. */
     private @Nullable Destination cover;
 
     /** What kept the last call from reaching the network, if anything did. */
@@ -93,14 +93,12 @@ final class SleepingRouter implements Router, Calls.Device {
     public Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused {
         if (publish) throw new Refused(Reason.NOT_READY);
         Address address = keys.address(setup.crypto());
-        if (destinations.containsKey(address)
-                || destinations.size() >= setup.config().maxTunnels() / TunnelPool.MIN_TUNNELS)
+        if (destinations.containsKey(address) || destinations.size() >= mostDestinations())
             throw new Refused(Reason.NO_CAPACITY);
-        var destination =
-                new SleepingDestination(timers, calls, keys, address, listener, () -> destinations.remove(address));
+        var destination = new SleepingDestination(
+                timers, calls, events -> host(keys, events), address, listener, () -> destinations.remove(address));
         destinations.put(address, destination);
-        closeCover();
-        if (calls.isConnecting() || calls.isOnline()) destination.openOn(router);
+
         return destination;
     }
 
@@ -109,7 +107,7 @@ final class SleepingRouter implements Router, Calls.Device {
         setup.carrier().onWoken();
         long away = Math.max(timers.now() - onlineAt, wallClock - onlineAtByWallClock);
         if (inheritedPeers == null && away < STALE_AFTER_MILLIS) {
-            router.netDb().onWoken();
+            router.onWoken();
             return;
         }
         earlierCounters = countersOf(router.status());
@@ -118,18 +116,14 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     @Override
-    public void openDestinations() {
-        destinations.values().forEach(destination -> destination.openOn(router));
-    }
-
-    @Override
     public void onOnline() {
         inheritedPeers = null;
         lastAwaited = null;
         onlineAt = timers.now();
         onlineAtByWallClock = wallClock;
-        if (destinations.isEmpty() && cover == null) cover = CoverDestination.openOn(router, setup.random());
-        List.copyOf(destinations.values()).forEach(SleepingDestination::serveWaiting);
+        List.copyOf(destinations.values()).forEach(SleepingDestination::onOnline);
+        if (cover == null && mostDestinations() > 0 && !anyDestination(SleepingDestination::isHosted))
+            cover = host(Seed.generate(setup.random()), new CoverDestination());
     }
 
     @Override
@@ -252,6 +246,22 @@ final class SleepingRouter implements Router, Calls.Device {
 
     AssembledRouter assembled() {
         return router;
+    }
+
+    private int mostDestinations() {
+        return setup.config().maxTunnels() / TunnelPool.MIN_TUNNELS;
+    }
+
+    /** Most calls end before a second set of tunnels could be drawn, from a destination's own lists of relays. */
+    private HostedDestination host(Seed keys, Destination.Listener listener) {
+        closeCover();
+        try {
+            HostedDestination hosted = router.open(keys, false, listener);
+            hosted.relaySample().putOffFor(3 * Calls.STEP_MILLIS);
+            return hosted;
+        } catch (Refused e) {
+            throw new IllegalStateException("a destination within the limit on tunnels was refused", e);
+        }
     }
 
     private boolean anyDestination(Predicate<SleepingDestination> test) {

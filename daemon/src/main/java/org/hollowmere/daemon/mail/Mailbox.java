@@ -325,9 +325,11 @@ public final class Mailbox implements Destination.Listener {
         else jobs.run(job, onFound, retry);
     }
 
+    /** With no reader it only greets its hosts, or its guards could tell when an application runs. */
     private void onOnline() {
         jobs.onOnline();
         if (cursor != null) cursor.poll();
+        else if (jobs.store() != null) probe();
     }
 
     private void onTrouble(StorageFailure failure) {

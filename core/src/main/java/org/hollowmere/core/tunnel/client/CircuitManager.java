@@ -137,6 +137,10 @@ public final class CircuitManager {
         return guards.first().stream().filter(selector::mayDial).toList();
     }
 
+    public void dialGuards() {
+        guards.dialThoseInUse();
+    }
+
     /** See {@link GuardSet#hasRoute}. */
     public boolean hasRouteToGuards() {
         return guards.hasRoute(relays);
