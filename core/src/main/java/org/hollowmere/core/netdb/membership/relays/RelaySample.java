@@ -51,6 +51,7 @@ public final class RelaySample implements RelayList {
     private static final int THIN_BELOW = 80;
 
     private static final long REMEMBER_DRAWN_MILLIS = 86_400_000;
+    private static final long REMEMBER_AGAIN_MILLIS = 120_000;
 
     private record Listed(Contact floodfill, List<RouterInfo> relays) {}
 
@@ -68,6 +69,7 @@ public final class RelaySample implements RelayList {
     /** What two lists have named, in case only one floodfill is left. A large table shrinks to a small one first. */
     private final ExpiringMap<Contact, Boolean> drawnBefore;
 
+    private long rememberedAt;
     private long narrowUsableAt = Timers.NEVER;
 
     /** Whether the fields below must be computed again. */
@@ -121,8 +123,14 @@ public final class RelaySample implements RelayList {
                 relays.stream().filter(relay -> usable.test(relay.contact())).toList();
         lists.put(subnet, new Listed(peer, dialable));
         changed = true;
-        if (floodfills.isSmall())
-            corroborated().forEach(relay -> drawnBefore.put(relay.contact().withoutZeroRttKey(), true));
+        if (floodfills.isSmall()) rememberDrawn();
+    }
+
+    /** It takes a merge. Once no more can be remembered, the lists of one round need not each cause that. */
+    private void rememberDrawn() {
+        if (drawnBefore.isFull() && timers.now() < rememberedAt + REMEMBER_AGAIN_MILLIS) return;
+        rememberedAt = timers.now();
+        corroborated().forEach(relay -> drawnBefore.put(relay.contact().withoutZeroRttKey(), true));
     }
 
     public void forget(Contact floodfill) {
