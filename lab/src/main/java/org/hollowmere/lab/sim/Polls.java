@@ -11,12 +11,17 @@ import org.hollowmere.core.wire.Bytes;
 
 /**
  * Stands in for a mailbox's calls to its hosts, on a device that sleeps. Each host gets one request on a new stream, and
- * answers it at once. The messages have the sizes of real ones, but nothing is stored or signed.
+ * answers it at once. If there was mail, a second request erases it. The messages have the sizes of real ones, but nothing is stored or signed.
  */
 final class Polls {
     private static final int REQUEST_BYTES = 200;
-    private static final int EMPTY_ANSWER_BYTES = 300;
-    private static final int LETTER_BYTES = 2_000;
+    private static final int EMPTY_ANSWER_BYTES = 600;
+    private static final int LETTER_BYTES = 2_400;
+
+    /** What names a letter, in the answer of a host that is not asked for the letters themselves. */
+    private static final int LINE_BYTES = 52;
+
+    private static final int ERASURE_BYTES = 130;
 
     /** In the place of a conversation's number. */
     private static final long LABEL = -1;
@@ -28,10 +33,13 @@ final class Polls {
     private final Runnable onMail;
     private final List<Stream> streams = new ArrayList<>(0);
     private final List<Stream> unasked = new ArrayList<>(0);
+    private final List<Stream> answered = new ArrayList<>(0);
     private int letters;
-    private int answers;
 
-    /** @param onMail is run when two hosts have answered, which shows that no mail is missing */
+    /** The host that is asked for the letters. */
+    private int donor;
+
+    /** @param onMail is run when it has the letters, and two hosts have shown that there are no others */
     Polls(World world, int mailbox, RandomGenerator random, Runnable onTunnels, Runnable onMail) {
         this.world = world;
         this.hosts = world.plan().mailHostsOf(mailbox);
@@ -41,17 +49,18 @@ final class Polls {
     }
 
     static boolean isRequest(byte[] message) {
-        return message.length == REQUEST_BYTES && Bytes.i64(message, 0) == LABEL;
+        return message.length >= REQUEST_BYTES && Bytes.i64(message, 0) == LABEL;
     }
 
     static int answerBytes(byte[] request) {
-        return EMPTY_ANSWER_BYTES + LETTER_BYTES * Bytes.u16(request, Long.BYTES);
+        return Bytes.i32(request, Long.BYTES);
     }
 
     void begin(Destination mailbox) {
         streams.clear();
         unasked.clear();
-        answers = 0;
+        answered.clear();
+        donor = random.nextInt(Math.max(1, hosts.length));
         double mean = world.plan().scenario().traffic().lettersPerCall();
         letters = 0;
         while (random.nextDouble(1 + mean) >= 1 && letters < Message.MAX_DATA / LETTER_BYTES - 1) letters++;
@@ -70,21 +79,40 @@ final class Polls {
     }
 
     void onRoom(Stream stream) {
-        if (!unasked.contains(stream) || !stream.hasRoomFor(REQUEST_BYTES)) return;
-        byte[] request = new byte[REQUEST_BYTES];
-        Bytes.putI64(request, 0, LABEL);
-        Bytes.putU16(request, Long.BYTES, letters);
-        try {
-            stream.send(new Message(request));
-        } catch (Refused e) {
-            throw new IllegalStateException("a stream with room refused a message", e);
-        }
+        if (!unasked.contains(stream) || !ask(stream, REQUEST_BYTES, isDonor(stream) ? LETTER_BYTES : LINE_BYTES))
+            return;
         unasked.remove(stream);
         if (unasked.size() == streams.size() - 1) onTunnels.run();
     }
 
     void onAnswer(Stream stream, long seq) {
         stream.ack(seq);
-        if (++answers == Math.min(2, hosts.length)) onMail.run();
+        if (hasMail()) return;
+        answered.add(stream);
+        if (!hasMail()) return;
+        onMail.run();
+        if (letters > 0) streams.forEach(each -> ask(each, REQUEST_BYTES + ERASURE_BYTES * letters, LINE_BYTES));
+    }
+
+    private boolean hasMail() {
+        return answered.size() >= Math.min(2, hosts.length)
+                && (letters == 0 || answered.stream().anyMatch(this::isDonor));
+    }
+
+    private boolean isDonor(Stream stream) {
+        return streams.indexOf(stream) == donor;
+    }
+
+    private boolean ask(Stream stream, int bytes, int answerBytesPerLetter) {
+        if (!stream.hasRoomFor(bytes)) return false;
+        byte[] request = new byte[bytes];
+        Bytes.putI64(request, 0, LABEL);
+        Bytes.putI32(request, Long.BYTES, EMPTY_ANSWER_BYTES + answerBytesPerLetter * letters);
+        try {
+            stream.send(new Message(request));
+            return true;
+        } catch (Refused e) {
+            throw new IllegalStateException("a stream with room refused a message", e);
+        }
     }
 }
