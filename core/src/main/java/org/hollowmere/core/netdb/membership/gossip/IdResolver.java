@@ -38,8 +38,11 @@ final class IdResolver {
         if (answer.floodfillCount() > 0) recent.put(answers++, answer.buckets());
     }
 
-    /** @param expected the buckets whose ids the question gave */
-    Result resolve(Answer answer, ShortIds ids, Map<Integer, List<RouterInfo>> expected) {
+    /**
+     * @param expected the buckets whose ids the question gave
+     * @param wantsAdditions if false, an unknown id counts only if it may be an update of an entry that we hold
+     */
+    Result resolve(Answer answer, ShortIds ids, Map<Integer, List<RouterInfo>> expected, boolean wantsAdditions) {
         var buckets = new LinkedHashMap<>(answer.buckets());
         var unknown = new ArrayList<Long>();
         List<Map<Integer, List<RouterInfo>>> others = recent.values();
@@ -54,11 +57,13 @@ final class IdResolver {
             var known = new HashMap<Long, RouterInfo>();
             candidates.forEach(each -> known.put(ids.of(each, crypto), each));
             var found = new ArrayList<RouterInfo>();
+            var strange = new ArrayList<Long>();
             for (long id : named) {
                 RouterInfo routerInfo = known.get(id);
-                if (routerInfo == null) unknown.add(id);
+                if (routerInfo == null) strange.add(id);
                 else found.add(routerInfo);
             }
+            if (wantsAdditions || !found.containsAll(table.inBucket(bucket))) unknown.addAll(strange);
             buckets.put(bucket, found);
         });
         return new Result(new Answer(answer.caughtUp(), buckets, answer.relays()), unknown);

@@ -96,7 +96,7 @@ final class QuorumReads {
             int enough = asked.size() + TableJudge.WITNESSES;
             for (Contact witness : peers.witnesses(FloodfillTable.SMALL)) {
                 if (asked.size() < enough && asked.add(subnet(witness)))
-                    client.compare(witness, FloodfillTable.BUCKETS, false, false, report -> onOutcome(witness, report));
+                    client.confirm(witness, report -> onOutcome(witness, report));
             }
         }
 

@@ -79,6 +79,15 @@ final class SyncClient {
         ask(peer, first, digests(first, buckets), wantsRelays, mayProbe, listener);
     }
 
+    /** Finds out which of our entries the peer lacks. The answer may leave out what only the peer has. */
+    void confirm(Contact peer, Listener listener) {
+        int first = env.random().nextInt(FloodfillTable.BUCKETS);
+        var question = new Question(first, digests(first, FloodfillTable.BUCKETS), false, false, new byte[0], newIds());
+        new Exchange(peer, question, Map.of(), observing(peer, listener))
+                .withoutAdditions()
+                .start();
+    }
+
     /** Only finds out which of so many buckets differ. The ids in the answer are left as they are. */
     void sample(Contact peer, int buckets, Listener listener) {
         int first = env.random().nextInt(FloodfillTable.BUCKETS);
@@ -189,6 +198,7 @@ final class SyncClient {
         private final Listener listener;
         private long answeredAt;
         private boolean fetched;
+        private boolean wantsAdditions = true;
 
         Exchange(Contact peer, Question question, Map<Integer, List<RouterInfo>> expected, Listener listener) {
             this.peer = peer.withoutZeroRttKey();
@@ -196,6 +206,11 @@ final class SyncClient {
             this.ids = Objects.requireNonNull(question.ids());
             this.expected = expected;
             this.listener = listener;
+        }
+
+        Exchange withoutAdditions() {
+            wantsAdditions = false;
+            return this;
         }
 
         void start() {
@@ -216,7 +231,7 @@ final class SyncClient {
                     && !fetched
                     && !isOverdue()
                     && downloads.await(question.firstBucket(), () -> complete(answer))) return;
-            IdResolver.Result result = resolver.resolve(answer, ids, expected);
+            IdResolver.Result result = resolver.resolve(answer, ids, expected, wantsAdditions);
             if (result.unknown().isEmpty()) {
                 finish(result.answer());
             } else if (!fetched && result.unknown().size() <= ShortIds.MAX_IN_QUESTION) {
