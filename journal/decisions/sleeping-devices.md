@@ -1,0 +1,29 @@
+# Devices that sleep
+
+**The problem.** An idle client cost 25 MB a day and four tunnels or more, even with [gossip by ids](gossip-by-ids.md). A million of them would need four million tunnels, and 22,000 relays have room for two or three, of which published addresses take over one.
+The targets were 12 MB a day with the full directory (5 if possible), and 100 waiting messages within 5 s of waking, at the p99.
+
+## Where sleep lives
+
+| option | |
+| --- | --- |
+| Teach each layer to rest | Links, gossip, the clock, guards, proxies and pools all have timers. Silence would rest on every one of them, and on each that is added later |
+| A new router for each call, given the last one's table | Silent by construction. But each limit that counts minutes or hours would begin anew 96 times a day: guards' counts of failures, which stop path bias; the budget of removals without a ping; the stand-ins that have seen the address |
+| **Give the router no turns** | Also silent by construction, and nothing is forgotten. To the layers it is a pause, which they already survive: every timer is due once. Chosen |
+| The same, with its clock stopped too | It would look like a suspend. But a limit of ten minutes would then last for 46 calls |
+
+Three things had to be told of a wake. The clock doubts the time, since a machine can be paused with both clocks standing still. The search for stand-ins does not count the sleep as an outage. And the guards are dialled.
+
+After an hour without the network the router is replaced, and joins as after a restart. By then an eighth of the table has gone, which is the most that a router removes without pinging each entry. A start also already copes with guards and peers that are all dead.
+
+Destinations are hosted anew for each call, under a handle that lasts. Streams could have been kept, but the peer would hold dead leases, and would resend into them for a minute. So a stream that has carried a message ends with its call.
+Promise 1 needs no new rule: a stream has no room until a call has tunnels, and a call does not end while a message lacks its outcome.
+
+## When it calls
+
+Gaps are uniform, from half to one and a half times the mean, and count from when the last call was due. Exponential gaps would hide the phase too, but whoever could use the phase sees the calls themselves, and one gap in 55 would be over an hour.
+`wake` does not move the schedule, or later calls would show it.
+
+A call lasts a whole number of steps of 10 s. Padding its bytes was left out: one letter is 2.4 kB, and to hide even ten at each call would add a fifth.
+
+A publishing `open` is refused, and not quietly made unpublished: a program that listens would wait for ever. `--socks` is refused, since each page would either wait for minutes, or be a `wake`.
