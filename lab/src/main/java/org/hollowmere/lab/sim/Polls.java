@@ -15,7 +15,7 @@ import org.hollowmere.core.wire.Bytes;
  */
 final class Polls {
     private static final int REQUEST_BYTES = 200;
-    private static final int EMPTY_ANSWER_BYTES = 600;
+    private static final int EMPTY_ANSWER_BYTES = 650;
     private static final int LETTER_BYTES = 2_400;
 
     /** What names a letter, in the answer of a host that is not asked for the letters themselves. */
