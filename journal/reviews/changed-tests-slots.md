@@ -12,3 +12,6 @@ None lost an assertion, or changed its workload, limits or seed. Each passes a n
 | `PlanTest` | `Payloads` takes the identity for the destinations that share an address |
 | `NetDbVectorsTest`, `GarlicVectorsTest` | The same arguments, and new sections at the end. No published vector changed |
 | `FastTransferTest` | `norDoesOneOnARelay` is no longer expected to fail. It and its two siblings now also bound the time of the transfer |
+
+**The simulator's record of probes changed after a failure.** In seed 45124 of `sim --explore --slots`, one destination probed several restarted slots of one address. Its streams took the slots in turn, so one series kept reaching another's slot,
+and those deliveries were not recorded. Each probe is now recorded for the slot that it reached. Every restarted slot must still be reached by a probe within 45 s.

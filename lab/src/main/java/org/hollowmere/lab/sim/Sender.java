@@ -194,10 +194,13 @@ final class Sender {
         Outgoing out = sentOn(stream);
         int message = settle(out, seq);
         if (out.talk.isProbe()) {
-            // Promise 4 is owed by the slot that has restarted, whatever the others answer.
-            if (!stream.slot().equals(world.plan().slotOf(out.talk.conversation.to()))) return;
-            out.talk.reached = true;
-            shardContext.history.probed(clock.forHistory(), out.talk.conversation.to());
+            // A probe cannot choose its slot. It counts for the one that it has reached, and its series goes on until
+            // that is the right one.
+            int reached = world.plan()
+                    .slotsOf(out.talk.conversation.to())
+                    .get(stream.slot().number());
+            out.talk.reached |= reached == out.talk.conversation.to();
+            shardContext.history.probed(clock.forHistory(), reached);
         } else {
             shardContext.tally.delivered++;
             shardContext.history.delivered(clock.forHistory(), out.talk.id(), message);
