@@ -85,7 +85,14 @@ final class RecordTable implements Holdings, Closeable {
 
     record Keyed(Range.Key key, Listed line) {}
 
-    private record Part(Tag box, int kind) {}
+    /** Tags may share their first bytes, and so their hash codes. A hash table then stays fast only if it can order its keys. */
+    private record Part(Tag box, int kind) implements Comparable<Part> {
+        @Override
+        public int compareTo(Part other) {
+            int byBox = box.compareTo(other.box);
+            return byBox != 0 ? byBox : Integer.compare(kind, other.kind);
+        }
+    }
 
     private final Database database;
     private final Format format;

@@ -1,10 +1,10 @@
 package org.hollowmere.store.disk;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Selection;
@@ -18,7 +18,9 @@ final class Watchers {
 
     private record Watcher(Selection selection, CompletableFuture<Void> due) {}
 
-    private final Map<Tag, List<Watcher>> byBox = new HashMap<>();
+    /** Tags may share their first bytes, and so their hash codes. */
+    private final Map<Tag, List<Watcher>> byBox = new TreeMap<>();
+
     private int count;
 
     /** It completes with the next such record, unless its holder completes it first. Empty if there are too many. */
