@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: verify/promises/newsroom/record --only two_hosts_one_down_one_restarted,a_source_consents_to_an_old_roster
+    Test: verify/harness/run newsroom --only two_hosts_one_down_one_restarted,a_source_consents_to_an_old_roster
 
 T57 and T33 are broken, [by a decision](../decisions/writing-to-one-host.md). Both showed at 8aa87bd4, with seed 52103.
 

@@ -169,14 +169,21 @@ They tried the harness, and are no verdict on the product: up to six networks sh
 | suite | plan, and seed | result |
 | --- | --- | --- |
 | `audit` | `short` 1, sharing two cores with another network and a judge | Broke R2, R11, R13 and R38, all on time. Its control also showed that the port searched no logs, which was mended |
-| `audit` | `short` 1, twice, on two cores of its own. With 16 routers: `storm` 1 for two minutes, `overload` 71002, `wiped` 71002 | kept |
-| `small` | `public --quick` 1 | kept |
-| `router` | `manners`, `storm` and `bridges` (both shortened), and betrayals with freezes and slow readers, 71001. `full-disk` and `slow-hosts`, 71002 | kept |
+| `audit` | `short` 1, three times on two cores, once without a namespace. With 16 routers: `storm` 1 for two minutes, `overload` 71002, `wiped` 71002 | kept |
+| `small` | `public --quick` 1, twice | kept |
+| `router` | `manners`, `storm` and `bridges` (both shortened), and betrayals with freezes and slow readers, 71001. `full-disk` and `slow-hosts`, 71002. `operators`, and `clocks` and `mail` (both shortened), 71003 | kept |
 | `newsroom` | 13 stories, of every plan, 71001 and 71002 | Only the restored T19 and T54 broke |
 | `newsroom` | `load3` 71001, shortened | **T20** |
 | `newsroom` | `rounds2` shortened, and `scripted3` cut off in its last readings, 71001 | Only the two conditions that were then replaced |
 | `newsroom` | `rounds3` 71002, shortened | **[T7](../bugs/tips-shown-in-the-wrong-order.md)**. Also T16, by a mistake of the merge: it forbade telling a source that a removed journalist's reply is hidden |
-| `newsroom` | `power` 71002, shortened | T1, T9 and T55, by a mistake of the port: it moved the crowd's equal times apart by a microsecond. With the times restored the same history is kept |
+| `newsroom` | `power` 71002, shortened | T1, T9 and T55, by a mistake of the port: it moved the crowd's equal times apart by a microsecond. With the times restored the same history is kept, and so was a run of the mended harness |
 | `powercut` | `mailboxes`, shortened, 71001 and 71002; the control | 18,491 confirmed and none lost; the control lost 9,759 |
 | `bridges` | `site`, `prober`, `first-bridge-dead`, `no-bridge`, `narrow`, `conversation` | **`conversation` failed:** one tip took 9.7 s, where 8 are allowed |
 | `siege`, `cost` | Two attacks for 24 s; twelve routers for a minute | kept |
+
+**Not run at all in the harness:**
+
+- `router`: `two-cores`, `hostile` (so `misdirect`), `surge`, `freeze`, `pause-vm`, `pause-all`, `suspend`, `floodfills`, `partitions`, `half`, `nat`, `dead-bootstrap`, `defaults`, `bridged-restarts`, `applications`, and the 14 older plans that run only when named.
+- `audit`: `restarts`, `overload_restarts`, `crowd`, `starved`, `starved_early` and `calm`, and none with 30 routers. `small`: `testnet`.
+- `newsroom`: `load2`, `crowd`, `scripted2`, the plants, and 73 of the 86 stories.
+- `bridges`: `proxies`, `obfs4`, `ipv6-only`, `waits`, `upload` and `outages`. Four of the siege's attacks. `powercut-by-hand`.
