@@ -9,6 +9,7 @@ None lost an assertion, or changed its workload, limits or seed. Each passes a n
 | `SessionManagerTest`, `PreKeySchedulesTest`, `MixedPreKeyIdsTest`, `GarlicTarget` | A session init takes `null` for the reader's secret |
 | `CongestedRequestsTest` | A publication takes its daily keys, and `null` for its readers |
 | `LookupAndPingTest` | The address is in a request |
+| `NeighboursTest` | `Slot` and `SlotSet` are among what cannot change. They are records of a number and a flag, and all destinations share their constants |
 | `PlanTest` | `Payloads` takes the identity for the destinations that share an address |
 | `NetDbVectorsTest`, `GarlicVectorsTest` | The same arguments, and new sections at the end. No published vector changed |
 | `FastTransferTest` | `norDoesOneOnARelay` is no longer expected to fail. It and its two siblings now also bound the time of the transfer |

@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -38,6 +40,8 @@ class NeighboursTest {
             Contact.class,
             Endpoint.class,
             RouterInfo.class,
+            Slot.class,
+            SlotSet.class,
             Environment.class,
             Timers.class,
             Crypto.class,
