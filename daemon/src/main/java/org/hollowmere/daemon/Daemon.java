@@ -29,6 +29,7 @@ import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.newsroom.host.HostedNewsroom;
@@ -97,6 +98,7 @@ public final class Daemon implements AutoCloseable {
                         directory,
                         disk,
                         arrivals,
+                        Outbox.Host.of(loop, arrivals),
                         mailboxes,
                         sites,
                         hostWarnings,

@@ -253,7 +253,7 @@ final class ApiSession {
                         attempt,
                         labelledStreams,
                         outputQueue,
-                        services.arrivals());
+                        services.forDrops());
             if (binding != null && slot.shared()) binding.destination().takeSlot(slot);
             if (binding != null) keys.restrict(binding.destination());
         } catch (Refused e) {
@@ -295,7 +295,7 @@ final class ApiSession {
         }
         var reader = new MailboxBinding(
                 mailbox,
-                mailbox.newOutbox(services.arrivals(), labelledStreams),
+                mailbox.newOutbox(services.forDrops(), labelledStreams),
                 credit,
                 services.loop(),
                 attempt,

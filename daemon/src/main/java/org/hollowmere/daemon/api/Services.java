@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.node.Budget;
@@ -18,6 +19,7 @@ public record Services(
         DataDirectory directory,
         Worker disk,
         Budget arrivals,
+        Outbox.Host forDrops,
         Mailboxes mailboxes,
         Sites sites,
         Supplier<List<String>> hostWarnings,

@@ -100,8 +100,8 @@ public final class Mailbox implements Destination.Listener {
     }
 
     /** For a reader's letters to other drops. */
-    public Outbox newOutbox(Budget memory, Outbox.Listener listener) {
-        return new Outbox(Outbox.Host.of(loop, memory), new Outbox.Sender(plan.keys(), drop()), listener);
+    public Outbox newOutbox(Outbox.Host host, Outbox.Listener listener) {
+        return new Outbox(host, new Outbox.Sender(plan.keys(), drop()), listener);
     }
 
     public long unbrokenSince() {

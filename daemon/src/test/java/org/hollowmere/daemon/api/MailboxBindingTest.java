@@ -22,6 +22,7 @@ import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.junit.jupiter.api.AfterEach;
@@ -100,7 +101,7 @@ class MailboxBindingTest {
         var streams = new LabelledStreams(loop, outputQueue, new Budget(MIB));
         var binding = new MailboxBinding(
                 mailbox,
-                mailbox.newOutbox(new Budget(0), streams),
+                mailbox.newOutbox(Outbox.Host.of(loop, new Budget(0)), streams),
                 Long.MAX_VALUE,
                 loop,
                 open,

@@ -25,8 +25,6 @@ import org.hollowmere.node.Reactor;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.View;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.store.rpc.StreamNetwork;
 import org.jspecify.annotations.Nullable;
 
 /** One sender's streams to drops. For the router's thread. */
@@ -39,11 +37,9 @@ public final class Outbox implements Sleep.Listener {
     private static final long YIELDS_AFTER_MILLIS = 60_000;
     /** Nothing says when others give back memory. */
     private static final long ROOM_RETRY_MILLIS = 250;
-    /** Half of what the usual limit on tunnels allows. The rest is for applications. */
-    private static final int DESTINATIONS_TO_SHARE_AT = 32;
 
     /**
-     * What it needs of the router.
+     * What it needs of the router, and shares with its other senders.
      *
      * @param thread the router's
      */
@@ -55,15 +51,8 @@ public final class Outbox implements Sleep.Listener {
             Callers.Opener callers,
             Budget memory) {
         public static Host of(RouterLoop loop, Budget memory) {
-            Callers.Opener opener = isNeeded -> {
-                if (!isNeeded && loop.router().status().destinations().size() >= DESTINATIONS_TO_SHARE_AT)
-                    throw new Refused(Reason.NO_CAPACITY);
-                var network =
-                        new StreamNetwork(loop, Seed.generate(Platform.current().random()), null);
-                return new Callers.Caller(network, network::close);
-            };
             return new Host(
-                    loop, loop, loop.router()::networkTime, loop.router().sleep(), opener, memory);
+                    loop, loop, loop.router()::networkTime, loop.router().sleep(), new Throwaways(loop), memory);
         }
     }
 
