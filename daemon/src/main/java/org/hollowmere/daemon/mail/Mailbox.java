@@ -61,6 +61,7 @@ public final class Mailbox implements Destination.Listener {
     private boolean isCongested;
     private boolean hasBeenAnswered;
     private boolean isWarm;
+    private boolean mayBeStale;
     private boolean hasHadTwin;
     private long readerLeftAt;
     private long renewedAt;
@@ -119,7 +120,9 @@ public final class Mailbox implements Destination.Listener {
     }
 
     public MailboxCursor attach(Reader reader) {
-        if (wasAbsent()) lookAgain();
+        // Only its published address shows it that another router has had the same keys.
+        mayBeStale = !plan.publishes() || sleep.isEnabled() || wasAbsent();
+        if (mayBeStale && sleep.isOnline()) lookAgain();
         lastTrouble = unavailable;
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
         cursor.begin();
@@ -327,6 +330,7 @@ public final class Mailbox implements Destination.Listener {
 
     /** With no reader it only greets its hosts, or its guards could tell when an application runs. */
     private void onOnline() {
+        if (mayBeStale && cursor != null) lookAgain();
         jobs.onOnline();
         if (cursor != null) cursor.poll();
         else if (jobs.store() != null) probe();
@@ -345,6 +349,7 @@ public final class Mailbox implements Destination.Listener {
 
     /** Another router may have stored or acknowledged mail. */
     private void lookAgain() {
+        mayBeStale = false;
         MailStore store = jobs.store();
         if (store == null || !store.storage().isRemote()) return;
         store.lookAgain();
