@@ -32,13 +32,14 @@ public record Scenario(
         double share();
     }
 
-    /** Computing time is simulated only if {@code hasRealLines}: some line has one of the further keys. */
+    /** Computing time is simulated only if {@code hasRealLines}: some line has one of the further keys, or cores are shared. */
     public record Network(
             List<Region> regions,
             double[][] rttMillis,
             double jitterMillis,
             double loss,
             List<Line> lines,
+            double routersPerCore,
             boolean hasRealLines) {}
 
     public record Region(String name, double share) implements Shared {}

@@ -102,13 +102,15 @@ public final class ScenarioReader {
             throw in.error("lines[0].nat", "must be false: floodfills are on the first line");
         if (lines.getFirst().role() != Line.Role.RELAY || !lines.getFirst().published())
             throw in.error("lines[0]", "must be of relays that publish: floodfills and hot destinations are on it");
+        double routersPerCore = in.number("routers_per_core", 0, 1000, 0);
         return new Network(
                 regions,
                 roundTrips(in, regions.size()),
                 in.number("jitter_ms", 0, MAX_DELAY_MILLIS),
                 in.share("loss"),
                 lines,
-                in.node("lines").valueStream().anyMatch(LineReader::hasFurtherKeys));
+                routersPerCore,
+                routersPerCore > 0 || in.node("lines").valueStream().anyMatch(LineReader::hasFurtherKeys));
     }
 
     private static double[][] roundTrips(Fields in, int regions) throws BadScenario {

@@ -62,7 +62,7 @@ final class Machine {
                 world.wires(),
                 world.seededRandom(),
                 random.split());
-        this.processor = new Processor(world.plan().scenario().network(), planned.line());
+        this.processor = new Processor(world, planned.line());
         this.disk = new Disk(world.plan(), planned);
         this.sender = new Sender(world, shardContext, clock, planned);
         this.sendAt = sender.nextAt();
@@ -85,6 +85,10 @@ final class Machine {
 
     Optional<RouterInstance> instance() {
         return Optional.ofNullable(instance);
+    }
+
+    boolean isComputingAt(long time) {
+        return processor.busyUntil() > (double) time;
     }
 
     /** Does everything that falls before {@code end}, and returns when the next work is due. */

@@ -1,7 +1,6 @@
 package org.hollowmere.lab.sim;
 
 import org.hollowmere.lab.scenario.Line;
-import org.hollowmere.lab.scenario.Scenario;
 
 /** One simulated core. Work advances its clock, and the next loop iteration or job waits for that clock. */
 final class Processor {
@@ -9,12 +8,14 @@ final class Processor {
     private final double millisPerMicro;
 
     private final double packetMicros;
+    private final SharedCores sharedCores;
 
     private double busyUntil;
     private double workMicros;
 
-    Processor(Scenario.Network network, Line line) {
-        this.millisPerMicro = network.hasRealLines() ? 0.001 / line.cpu() : 0;
+    Processor(World world, Line line) {
+        this.sharedCores = world.sharedCores();
+        this.millisPerMicro = world.plan().scenario().network().hasRealLines() ? 0.001 / line.cpu() : 0;
         this.packetMicros = line.packetMicros();
     }
 
@@ -35,7 +36,7 @@ final class Processor {
     void charge(Cost cost, double times) {
         double micros = (cost.micros() + (cost == Cost.PACKET ? packetMicros : 0)) * times;
         workMicros += micros;
-        busyUntil += micros * millisPerMicro;
+        busyUntil += micros * millisPerMicro * sharedCores.slowdown();
     }
 
     /** When the work that has been charged so far is done. */

@@ -99,7 +99,7 @@ final class RouterInstance {
                 byzantine == null ? network : byzantine.tap(network),
                 recorder);
         List<Processor> otherCores = IntStream.range(1, planned.line().cores())
-                .mapToObj(_ -> new Processor(world.plan().scenario().network(), planned.line()))
+                .mapToObj(_ -> new Processor(world, planned.line()))
                 .toList();
         this.workers = new SimulatedWorkers(otherCores, shardContext.crypto, clock, tasks);
         this.router = Router.start(

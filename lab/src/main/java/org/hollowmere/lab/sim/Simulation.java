@@ -126,10 +126,12 @@ public final class Simulation {
         return faultsDealt;
     }
 
+    private Stream<Machine> machines() {
+        return shards.stream().flatMap(shard -> shard.machines.stream());
+    }
+
     private Stream<RouterInstance> instances() {
-        return shards.stream()
-                .flatMap(shard -> shard.machines.stream())
-                .flatMap(machine -> machine.instance().stream());
+        return machines().flatMap(machine -> machine.instance().stream());
     }
 
     private void play(Path out, Watcher watcher) throws IOException, InterruptedException {
@@ -171,6 +173,12 @@ public final class Simulation {
             if (start > plan.end() || watcher.hasSeenEnough()) return false;
             end = Math.min(start + layout.windowMillis(), plan.end() + 1);
             world.routerInfos().trim();
+            world.sharedCores()
+                    .update(
+                            end - start,
+                            () -> machines()
+                                    .filter(machine -> machine.isComputingAt(start))
+                                    .count());
             faultScheduler.dealUntil(end);
             return true;
         }

@@ -11,6 +11,7 @@ record World(
         Addresses addresses,
         AddressIndex addressIndex,
         Wires wires,
+        SharedCores sharedCores,
         SharedRouterInfos routerInfos,
         Inspector inspector) {
     static World of(Plan plan, Settings settings) {
@@ -23,6 +24,7 @@ record World(
                 addresses,
                 addressIndex,
                 new Wires(plan),
+                new SharedCores(plan.scenario()),
                 routerInfos,
                 new Inspector(addressIndex.addresses()));
     }
