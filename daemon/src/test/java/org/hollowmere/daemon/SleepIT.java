@@ -1,14 +1,15 @@
 package org.hollowmere.daemon;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
-import org.hollowmere.client.Fields;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
@@ -19,10 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SleepIT {
     @RegisterExtension
-    static final RealNetwork NETWORK = new RealNetwork(Testnet.MIN_ROUTERS);
+    static final RealNetwork NETWORK = new RealNetwork(Testnet.MIN_ROUTERS).withMailHosts();
 
     @Test
-    void requestsWaitInSilenceUntilItIsWoken(@TempDir Path data) throws Exception {
+    void mailWaitsInBothDirectionsUntilTheDeviceIsWoken(@TempDir Path data) throws Exception {
+        String token = Files.readString(NETWORK.mailHosts().token());
         try (Run router = Run.start(
                         "router",
                         "--testnet",
@@ -31,28 +33,28 @@ class SleepIT {
                         "--data=" + data,
                         "--listen=127.0.0.1:" + FreePorts.next(),
                         "--bootstrap=" + NETWORK.testnet().directory().resolve("bootstrap"));
-                Client receiver = NETWORK.connect(0)) {
-            String address = receiver.open("desk");
+                Client friend = NETWORK.connect(0)) {
+            friend.openMailbox("friend", token);
             router.awaitLine("Joined the network");
-            try (Client sender = Client.connect(data)) {
-                Run.await("sleep", () -> sender.status().text("sleep").equals("asleep"));
-                long packets = packetsSent(sender);
+            try (Client device = Client.connect(data)) {
+                Client.await(device.wake());
+                String address = device.openMailbox("me", token);
+                Run.await("sleep", () -> device.status().text("sleep").equals("asleep"));
+                long packets = packetsSent(device);
 
-                sender.openThrowaway();
-                CompletableFuture<Long> accepted = sender.send("letter", address, "Hello".getBytes(UTF_8));
-                CompletableFuture<Fields> found = sender.request("lookup", "address", address);
+                CompletableFuture<Long> accepted =
+                        device.send("out", requireNonNull(friend.drop()), "Hello".getBytes(UTF_8));
+                Client.await(friend.send("in", requireNonNull(device.drop()), "Good night".getBytes(UTF_8)));
+                next(friend, Event.Delivered.class);
                 assertThat(Run.hollowmere("status", "--data", data).succeeded()).contains("0 links open", "asleep");
-                assertThat(packetsSent(sender)).isEqualTo(packets);
+                assertThat(packetsSent(device)).isEqualTo(packets);
                 assertThat(accepted).isNotDone();
-                assertThat(found).isNotDone();
 
                 Run.hollowmere("wake", "--data", data).succeeded();
 
-                Event.Message message = next(receiver, Event.Message.class);
-                assertThat(message.data()).asString(UTF_8).isEqualTo("Hello");
-                Client.await(receiver.ack(message.stream(), message.seq()));
-                assertThat(next(sender, Event.Delivered.class).seq()).isEqualTo(Client.await(accepted));
-                assertThat(Client.await(found).objects("leases")).isNotEmpty();
+                Event.Message fetched = next(device, Event.Message.class);
+                assertThat(fetched.data()).asString(UTF_8).isEqualTo("Good night");
+                assertThat(next(friend, Event.Message.class).from()).isEqualTo(address);
             }
         }
     }

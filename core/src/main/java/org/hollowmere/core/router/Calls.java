@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
@@ -98,7 +99,7 @@ final class Calls implements Sleep {
 
     @Override
     public boolean isOnline() {
-        return phase == Phase.ONLINE;
+        return isConnected() && !overdue;
     }
 
     @Override
@@ -129,8 +130,12 @@ final class Calls implements Sleep {
         return phase == Phase.CONNECTING;
     }
 
+    boolean isConnected() {
+        return phase == Phase.ONLINE;
+    }
+
     boolean takesMessages() {
-        return isOnline() && !overdue;
+        return isConnected() && (!overdue || isHeld());
     }
 
     void onConnected() {
@@ -172,9 +177,9 @@ final class Calls implements Sleep {
             phase = Phase.ASLEEP;
             return;
         }
-        boolean wasOnline = isOnline();
+        boolean wasOnline = isConnected();
         overdue = wasOnline && timers.now() - onlineAt >= LONGEST_MILLIS;
-        if (wasOnline && (device.awaitsOutcomes() || (!overdue && isInUse()))) {
+        if (wasOnline && (device.awaitsOutcomes() || isHeld() || (!overdue && isInUse()))) {
             endOfStep.after(STEP_MILLIS);
             return;
         }
@@ -184,10 +189,13 @@ final class Calls implements Sleep {
         if (wasOnline) tell(Listener::onOffline);
     }
 
+    /** A letter that was accepted at the last moment still needs requests of its own. */
+    private boolean isHeld() {
+        return !holds.isEmpty() && timers.now() - onlineAt < LONGEST_MILLIS + Stream.OUTCOME_WITHIN_MILLIS;
+    }
+
     private boolean isInUse() {
-        return !holds.isEmpty()
-                || device.isTalking()
-                || (device.awaitsTunnels() && timers.now() - onlineAt < PATIENCE_MILLIS);
+        return device.isTalking() || (device.awaitsTunnels() && timers.now() - onlineAt < PATIENCE_MILLIS);
     }
 
     private void tell(Consumer<Listener> event) {

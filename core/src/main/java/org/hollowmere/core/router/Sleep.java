@@ -25,7 +25,7 @@ public interface Sleep {
         return false;
     }
 
-    /** Whether a call is under way, and has learnt the time from the network. */
+    /** Whether a call is under way, has learnt the time from the network, and is not too old for new work. */
     default boolean isOnline() {
         return true;
     }

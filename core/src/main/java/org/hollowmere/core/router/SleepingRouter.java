@@ -158,13 +158,13 @@ final class SleepingRouter implements Router, Calls.Device {
     @Override
     public RouterStatus status() {
         RouterStatus now = router.status();
-        boolean current = calls.isOnline() || (inheritedPeers != null && calls.isConnecting());
+        boolean current = calls.isConnected() || (inheritedPeers != null && calls.isConnecting());
         return new RouterStatus(
                 current ? now.awaited() : lastAwaited,
                 now.listed(),
                 now.reachability(),
                 now.floodfill(),
-                calls.isOnline() && now.clockSynchronised(),
+                calls.isConnected() && now.clockSynchronised(),
                 now.wallClockErrorMillis(),
                 now.knownRelays(),
                 now.knownFloodfills(),

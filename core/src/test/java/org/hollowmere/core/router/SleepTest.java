@@ -193,15 +193,20 @@ class SleepTest {
     }
 
     @Test
-    void nobodyCanKeepItAwake() {
+    void nobodyCanKeepItAwake() throws Refused {
         network.runUntil(sleep()::isOnline);
         sleep().hold();
 
         network.run(Calls.LONGEST_MILLIS - 1_000);
         assertThat(sleep().isOnline()).isTrue();
         network.run(Calls.STEP_MILLIS);
+        assertThat(sleep().isOnline()).isFalse();
+        sendWhenPossible();
+        long overdueAt = network.now();
+        fallAsleep();
 
-        assertThat(sleep().isAsleep()).isTrue();
+        assertThat(app.deliveredAt).as("what the holder had begun").hasSize(1);
+        assertThat(network.now() - overdueAt).isLessThan(Stream.OUTCOME_WITHIN_MILLIS);
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
@@ -13,6 +14,8 @@ import picocli.CommandLine.Mixin;
 /** A command that talks to a running router through its application socket. */
 abstract class ClientCommand implements Callable<Integer> {
     static final String CHECK_ROUTER = "Check that the router is still running.";
+
+    private static final Duration SEEMS_STUCK = Duration.ofSeconds(2);
 
     @Mixin
     DataOption data = new DataOption();
@@ -29,6 +32,7 @@ abstract class ClientCommand implements Callable<Integer> {
     public final Integer call() throws Problem {
         checkUsage();
         try (Client router = connect()) {
+            Thread.startVirtualThread(this::explainAnySleep);
             talkTo(router);
             return 0;
         } catch (Refusal e) {
@@ -37,6 +41,20 @@ abstract class ClientCommand implements Callable<Integer> {
             throw failure(e.code(), new Problem("The mailbox has stopped: " + e.code() + ".", e.hint()));
         } catch (IOException e) {
             throw failure("no_router", Problem.cannot("continue", e, CHECK_ROUTER));
+        }
+    }
+
+    /** On a connection of its own, since the command's may be held up by an {@code open}. */
+    private void explainAnySleep() {
+        try {
+            Thread.sleep(SEEMS_STUCK);
+            try (Client router = Client.connect(data.directory().root())) {
+                if ("asleep".equals(router.status().all().get("sleep")))
+                    output.progress(
+                            "The router is asleep, so this waits for its next call. To call now, run `hollowmere wake`.");
+            }
+        } catch (IOException | InterruptedException _) {
+            // The command itself says if the router has gone.
         }
     }
 

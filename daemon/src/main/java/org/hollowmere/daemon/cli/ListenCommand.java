@@ -77,8 +77,10 @@ final class ListenCommand extends ClientCommand {
         Map<String, Object> opened = Json.object("ok", true, "address", address);
         if (drop != null) opened.put("drop", drop);
         output.show(opened, address);
-        if (drop != null) output.progress("While this router is off, others can write to your drop: " + drop);
-        output.progress("Listening. Others can run: hollowmere send " + address + " 'Hello'");
+        boolean sleeps = drop != null && router.status().all().containsKey("sleep");
+        if (drop != null && !sleeps)
+            output.progress("While this router is off, others can write to your drop: " + drop);
+        output.progress("Listening. Others can run: hollowmere send " + (sleeps ? drop : address) + " 'Hello'");
 
         for (int shown = 0; shown < count; ) {
             Event event = router.next();

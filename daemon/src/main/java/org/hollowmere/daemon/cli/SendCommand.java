@@ -74,9 +74,6 @@ final class SendCommand extends ClientCommand {
         if (from == null) router.openThrowaway();
         else Client.await(router.request("open", "name", from, "publish", false));
 
-        if ("asleep".equals(router.status().all().get("sleep")))
-            output.progress(
-                    "The router is asleep, so this waits for its next call. To send now, run `hollowmere wake`.");
         long start = System.nanoTime();
 
         long seq;
