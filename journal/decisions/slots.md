@@ -36,3 +36,24 @@ All were rejected on paper.
 - **Windows, the send queue, the retry budget and admission were kept by address.** Streams that are stuck on a dead slot would have used them up for the live ones. Each slot now has its own.
 - **One sender has one cache.** A burst of its streams would all have used the one record that its first lookup found. They take the slots in turn instead, and look up those that they lack.
 - **A cache node that holds one slot's record asks for no other.** Forwarding every lookup of a missing slot would send a dead slot's whole crowd to the eight replicas. So a replica pushes all slots or none.
+
+## What load and the fault search found
+
+The first version passed every small test. Real runs had 16 routers on four cores, two slots, and one sender with standing streams, which also opened 50 new ones a second.
+
+| finding | cause | cure |
+| --- | --- | --- |
+| At 1,500 messages a second, new streams took up to 12.5 s, from 40 s after a pause | Messages for the dead slot filled the sender's memory, and then its socket's 8 MiB | A slot that is silent while another answers is given up after 15 s, or 1 s if memory is short. The slowest then took 1.5 s |
+| At 3,000 a second over 2,000 streams, they took up to 10.3 s after a kill (three cores) | Each of a thousand stuck streams searched all routes at every wake. That took the sender's whole thread, and the live slot fell from 2,100 messages a second to 100 | Two streams try for all. The slowest then took 4.0 s, which was still the backlog of the start, and 0.2 s later on |
+| 1 of 14 bursts left out one of three slots | One floodfill lacked its record | A lookup for several streams takes both of its answers |
+| 9 of 150 seeds of `sim --explore --slots --seed 45000` broke promise 2 | Ending a try that had lost cleared the conflicts of the whole stream | They are kept. `scenarios/regressions/45066.json` |
+| A restarted slot got its first probe after up to 72 s | It stayed suspected for 10 s, was tried with its cached record, and a new one was in no cached record for 24 s | A trial every 5 s with a new lookup, and a survey every 8. The simulator had also [left some probes unrecorded](../reviews/changed-tests-slots.md) |
+
+The same load in virtual time showed nothing, since the cost was processor time. The first guess, that the dead slot's datagrams held the tunnels' windows, was not borne out.
+
+Those 150 seeds then passed, with no restart over 25 s.
+
+## What it costs
+
+Simulated, `sim scenarios/slots.json --routers 200 --set floodfill_share=0.3`, with the first version: first contacts to the address took 1.44 s at the median and 2.95 at p99, against 1.11 and 1.69 to other addresses.
+That includes a kill, a pause and a partition. None of 8,416 messages failed, beside 236 that were excused.

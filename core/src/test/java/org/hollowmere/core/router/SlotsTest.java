@@ -111,6 +111,22 @@ final class SlotsTest {
         assertThat(sender.failureReasons).containsOnly(Reason.TIMEOUT);
     }
 
+    /** A thousand that all searched for routes took the sender's whole thread. */
+    @Test
+    void aFewOfADeadSlotsStreamsTryForAll() throws Refused {
+        serve(0, 1);
+        List<Stream> streams = confirm(60);
+        cutOff(0);
+        for (Stream stream : streams) stream.send(next());
+        for (int round = 0; round < 4; round++) confirm(1);
+        network.run(1_000);
+
+        int before = sender.datagramsToGateways;
+        for (Stream stream : streams) if (stream.slot().number() == 0) stream.send(next());
+        network.run(1_000);
+        assertThat(sender.datagramsToGateways - before).isBetween(1, 12);
+    }
+
     @Test
     void aStreamOutlivesAShortOutageOfItsSlot() throws Refused {
         serve(0, 1);

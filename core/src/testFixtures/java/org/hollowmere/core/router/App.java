@@ -48,6 +48,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
     final List<String> readers = new ArrayList<>();
     int answersFromCache;
+    int datagramsToGateways;
     long lastSentAt;
 
     private final VirtualNetwork network;
@@ -139,6 +140,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     public void onSent(int tunnel, Contact to, boolean toGateway, int length, TraceTag tag) {
         lastSentAt = network.now();
         if (toGateway) gateways.add(to.endpoint());
+        if (toGateway) datagramsToGateways++;
     }
 
     @Override

@@ -88,6 +88,9 @@ final class SlotRace {
     }
 
     void advance() {
+        // A slot that answers other streams is only slow, and a second try for each would make all of them slower.
+        if (!untried().isEmpty())
+            nextTryAt = Math.max(nextTryAt, rotation.heardAt(attempts.getLast().slot) + NEXT_TRY_MILLIS);
         boolean due = env.now() >= nextTryAt || attempts.stream().allMatch(Attempt::isInTrouble);
         if (due && !untried().isEmpty()) {
             // Twice as many each time, so that seven dead slots cost three seconds.

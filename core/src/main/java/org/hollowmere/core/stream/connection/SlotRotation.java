@@ -20,7 +20,10 @@ final class SlotRotation {
     /** A slot that has just come is in no cached record, so floodfills are asked this often while streams are being opened. */
     private static final long SURVEY_EVERY_MILLIS = 8_000;
 
-    static final long OVERDUE_MILLIS = 1_000;
+    /** How often a stream with messages asks after its slot. */
+    static final long CHECK_EVERY_MILLIS = 500;
+
+    private static final long OVERDUE_MILLIS = 1_000;
 
     /** Streams give up on a slot that has been in doubt for so long. It is time enough to replace all of its tunnels. */
     private static final long PATIENCE_MILLIS = 15_000;
@@ -29,6 +32,7 @@ final class SlotRotation {
     private static final long SHORT_PATIENCE_MILLIS = 1_000;
 
     private final long[] trialAt = new long[Slot.COUNT];
+    private final long[] probeAt = new long[Slot.COUNT];
     private final long[] heardAt = new long[Slot.COUNT];
     private final long[] doubtedSince = new long[Slot.COUNT];
     private SlotSet online = SlotSet.NONE;
@@ -39,6 +43,7 @@ final class SlotRotation {
     SlotRotation(int first) {
         cursor = first;
 
+        Arrays.fill(probeAt, Long.MIN_VALUE);
         Arrays.fill(heardAt, Long.MIN_VALUE);
         Arrays.fill(doubtedSince, Timers.NEVER);
     }
@@ -81,20 +86,34 @@ final class SlotRotation {
         doubtedSince[slot] = Timers.NEVER;
     }
 
+    long heardAt(int slot) {
+        return heardAt[slot];
+    }
+
     /**
-     * Whether a stream should fail, whose message to that slot has been under way since that time. Memory that is so full
-     * that nothing can be sent to another slot counts as having heard it.
+     * A message to that slot has been under way since that time. Memory that is so full that nothing can be sent to another
+     * slot counts as having heard it.
      */
-    boolean givesUpOn(int slot, long inTransitSince, MemoryBudget<?> sending, long now) {
+    void onAwaited(int slot, long inTransitSince, MemoryBudget<?> sending, long now) {
         long overdueAt = Math.max(heardAt[slot], inTransitSince) + OVERDUE_MILLIS;
-        if (doubtedSince[slot] == Timers.NEVER) {
-            boolean isStuck = now > overdueAt && !sending.hasRoom(MemoryBudget.NEXT_MESSAGE_LIMIT);
-            if (online.without(SlotSet.of(slot)).numbers().stream()
-                    .noneMatch(other -> isStuck || heardAt[other] > overdueAt)) return false;
-            doubtedSince[slot] = now;
+        if (doubtedSince[slot] != Timers.NEVER || now <= overdueAt) return;
+        boolean isStuck = !sending.hasRoom(MemoryBudget.NEXT_MESSAGE_LIMIT);
+        for (int other : online.without(SlotSet.of(slot)).numbers()) {
+            if (isStuck || heardAt[other] > overdueAt) doubtedSince[slot] = now;
         }
-        return now - doubtedSince[slot]
-                >= (sending.hasRoom(MemoryBudget.BASE_LIMIT) ? PATIENCE_MILLIS : SHORT_PATIENCE_MILLIS);
+    }
+
+    boolean givesUpOn(int slot, MemoryBudget<?> sending, long now) {
+        return doubtedSince[slot]
+                <= now - (sending.hasRoom(MemoryBudget.BASE_LIMIT) ? PATIENCE_MILLIS : SHORT_PATIENCE_MILLIS);
+    }
+
+    /** Whether a stream may send to that slot until its next check. In doubt, two at a time try for all (a circuit breaker). */
+    boolean takeLeaveToSend(int slot, long now) {
+        if (doubtedSince[slot] == Timers.NEVER) return true;
+        if (now < probeAt[slot]) return false;
+        probeAt[slot] = now + CHECK_EVERY_MILLIS / 2;
+        return true;
     }
 
     void onAnswered(int slot) {

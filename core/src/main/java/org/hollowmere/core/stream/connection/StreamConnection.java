@@ -593,7 +593,8 @@ final class StreamConnection
         }
 
         if (entry.unpark() && streamSender != null) streamSender.onTunnelsChanged();
-        if (env.now() >= givesUpAt() || isSlotGivenUp()) abort(whyGivingUp());
+        if (env.now() >= givesUpAt()) abort(whyGivingUp());
+        if (streamSender != null && awaitsSlot() && env.now() >= slotCheckAt) checkSlot(streamSender);
         if (sendBuffer.delivered() >= MAX_MESSAGES
                 || (streamSender != null && streamSender.session().isNearlyOutOfCounters())) {
             abort(Reason.NO_CAPACITY);
@@ -642,21 +643,19 @@ final class StreamConnection
     }
 
     private boolean awaitsSlot() {
-        return slot.shared()
-                && sendBuffer.inTransitBytes() > 0
-                && streamSender != null
-                && !streamSender.hasPatientReply();
+        return slot.shared() && !sendBuffer.isEmpty();
     }
 
-    /** Checked twice a second, since it walks the send buffer. */
-    private boolean isSlotGivenUp() {
-        if (!awaitsSlot() || env.now() < slotCheckAt) return false;
-        slotCheckAt = env.now() + SlotRotation.OVERDUE_MILLIS / 2;
-        if (waitsForOurTunnels() || whyGivingUp() == Reason.PEER_FULL) return false;
-        long since = env.now() - sendBuffer.longestInTransitMillis();
-        return context.streamTable()
-                .rotationOf(peer, slot)
-                .givesUpOn(slot.number(), since, context.sendBudget().memory(), env.now());
+    private void checkSlot(StreamSender sender) {
+        long now = env.now();
+        slotCheckAt = now + SlotRotation.CHECK_EVERY_MILLIS;
+        SlotRotation rotation = context.streamTable().rotationOf(peer, slot);
+        MemoryBudget<Occupant> memory = context.sendBudget().memory();
+        if (!sender.waitsForOurTunnels() && !sender.hasPatientReply() && !sender.isPeerFull()) {
+            rotation.onAwaited(slot.number(), now - sendBuffer.longestInTransitMillis(), memory, now);
+        }
+        if (rotation.givesUpOn(slot.number(), memory, now)) abort(Reason.TIMEOUT);
+        else sender.setPaused(!rotation.takeLeaveToSend(slot.number(), now));
     }
 
     private Reason whyGivingUp() {

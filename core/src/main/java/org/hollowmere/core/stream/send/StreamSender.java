@@ -119,6 +119,8 @@ public final class StreamSender implements Sender {
     /** Whether it sends a datagram without fragments in place of its first. */
     private boolean asksFirst;
 
+    private boolean paused;
+
     private boolean receiptsAwaited = true;
     private boolean heardFromPeer;
     private boolean peerJustStarted;
@@ -170,6 +172,11 @@ public final class StreamSender implements Sender {
         writer.askFirst();
     }
 
+    /** While it is paused, it sends only answers. Hearing from the peer ends that. */
+    public void setPaused(boolean pause) {
+        paused = pause;
+    }
+
     public void onChosen() {
         asksFirst = false;
     }
@@ -213,7 +220,7 @@ public final class StreamSender implements Sender {
 
     @Override
     public boolean hasData() {
-        if (asksFirst && lossDetector.isAwaiting()) return false;
+        if (paused || (asksFirst && lossDetector.isAwaiting())) return false;
         return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
     }
 
@@ -246,6 +253,7 @@ public final class StreamSender implements Sender {
     }
 
     public boolean wantsLookup() {
+        if (paused) return false;
         if (!initPacer.maySend()) return refresh.isWanted() && !initPacer.isBarred();
         int tolerated = env.load().isCongested() ? 2 : session.isEstablished() ? 1 : 0;
         return refresh.isWanted() || lossDetector.timeouts() > tolerated;
@@ -305,6 +313,7 @@ public final class StreamSender implements Sender {
 
         if (!cloves.known().isEmpty()) replyLeases.onKnownToPeer(cloves.known());
         heardFromPeer = true;
+        paused = false;
         probeTimer.onHeard(!cloves.fragments().isEmpty());
         pendingAcks.onDatagram(counter, cloves, fate, scheduler.areAcksQueuing(), env.now());
     }
@@ -612,7 +621,7 @@ public final class StreamSender implements Sender {
     }
 
     private boolean isProbeDue() {
-        return probeTimer.isDue() && !initPacer.isBarred() && !asksFirst;
+        return probeTimer.isDue() && !initPacer.isBarred() && !asksFirst && !paused;
     }
 
     private Progress onNoRoute() {
