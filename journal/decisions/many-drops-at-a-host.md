@@ -1,6 +1,6 @@
 # Many drops at three hosts
 
-**The target:** 100,000 drops, a few far busier than the rest, with 1,000 polls and 2,000 letters a second. **It has not been shown.** The best real run carried a quarter of that. Two later changes raised the store's own limit by 60%, to seven eighths of the target, and have had no real run.
+**The target:** 100,000 drops, a few far busier than the rest, with 1,000 polls and 2,000 letters a second. **It has not been shown.** The best real run carried a quarter of that. Two later changes raised the store's own limit by 60%, to seven eighths of the target, and have had no real run at this size.
 
 ## How it is measured
 
@@ -40,7 +40,7 @@ One host's store and `StreamServer`, with no router, on three cores: 10,000 drop
 
 ## What limits it next
 
-Only the first was measured.
+Only the first two rest on measurements.
 
 - The disk's lock is held two thirds of the time: a quarter of that to insert, a quarter to commit, and a fifth for queries. Reads share it. `Suite.crypto()` builds a new object for each hash, which is 6%.
 - At 45% for a quarter of the load, the router's thread may be next, though much of that time is spent on waking.
