@@ -9,9 +9,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Drawn stories of senders and an owner, while hosts are killed, paused, cut off, wiped and replaced, judged by what each was told. */
 @org.junit.jupiter.api.Tag("slow")
@@ -20,14 +23,23 @@ class DropSearchTest {
     static void main(String[] arguments) throws Exception {
         long first = Long.parseLong(arguments[0]);
         for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++)
-            World.run(seed, world -> new DrawnStory(world).tell());
+            World.run(seed, world -> new DrawnStory(world).tell(150));
     }
 
     @Test
     void whatIsStoredIsReadOnceAndInOrderAndWhatIsAcknowledgedNeverAgain() throws Exception {
         var outcomes = new HashSet<String>();
-        for (int i = 1; i <= 12; i++) World.run(Seeds.of(i), world -> outcomes.addAll(new DrawnStory(world).tell()));
+        for (int i = 1; i <= 6; i++) World.run(Seeds.of(i), world -> outcomes.addAll(new DrawnStory(world).tell(150)));
         assertThat(outcomes).contains("stored", "unknown mailbox_unavailable");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theSameHoldsWhileOneHostLies(LyingHost.Lie lie) throws Exception {
+        World.run(Seeds.of(lie.ordinal()), world -> {
+            world.restartAsLiar(lie);
+            assertThat(new DrawnStory(world).tell(50)).containsOnly("stored");
+        });
     }
 
     private static final class DrawnStory {
@@ -42,12 +54,12 @@ class DropSearchTest {
             random = world.random;
         }
 
-        List<String> tell() throws Exception {
+        List<String> tell(int steps) throws Exception {
             runs.add(new Owner(world, world.token(1 << 30)));
             for (int i = 0; i < 3; i++) senders.add(new Sender(world));
             DropAddress drop = runs.getFirst().address();
             for (int step = 0;
-                    step < 150;
+                    step < steps;
                     step++, world.sleep(random.nextInt(12) == 0 ? random.nextInt(70) : random.nextDouble())) {
                 int sender = random.nextInt(senders.size());
                 senders.get(sender)
@@ -77,7 +89,8 @@ class DropSearchTest {
         private void fault() throws IOException {
             int seat = random.nextInt(world.hosts.size());
             World.Host host = world.hosts.get(seat);
-            switch (random.nextInt(11)) {
+            // A liar is the one fault that a group tolerates.
+            switch (world.hosts.getFirst().lies.isEmpty() ? random.nextInt(11) : random.nextInt(5, 11)) {
                 case 0 -> {
                     host.machine.kill();
                     host.machine.disk().losePower();

@@ -2,7 +2,6 @@ package org.hollowmere.lab.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -229,7 +228,7 @@ class DropStoriesTest {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
             DropAddress drop = owner.goAway();
-            World.Host liar = restartAsLiar(world, Lie.FALSE_RECEIPT);
+            World.Host liar = world.restartAsLiar(Lie.FALSE_RECEIPT);
             SimMachine witness = world.hosts.get(1).machine;
             SimMachine third = world.hosts.get(2).machine;
             var sender = new Sender(world);
@@ -254,7 +253,7 @@ class DropStoriesTest {
     @Test
     void aHostThatKeepsAnAcknowledgedLetterCannotHaveItShownAgain() throws Exception {
         tell(world -> {
-            World.Host liar = restartAsLiar(world, Lie.FALSE_DELETION);
+            World.Host liar = world.restartAsLiar(Lie.FALSE_DELETION);
             var owner = new Owner(world, world.token(QUOTA));
             DropAddress drop = owner.address();
             new Sender(world).sendAndWait("s", drop);
@@ -398,15 +397,6 @@ class DropStoriesTest {
 
             assertThat(world.await("them all", () -> owner.read.size() == 2000)).isLessThan(10 * ROUND_TRIP);
         });
-    }
-
-    private static World.Host restartAsLiar(World world, Lie lie) throws IOException {
-        World.Host liar = world.hosts.getFirst();
-        liar.machine.kill();
-        liar.lies = List.of(lie);
-        liar.start();
-        world.awaitAllServing();
-        return liar;
     }
 
     private static List<String> textsOf(Sender sender) {

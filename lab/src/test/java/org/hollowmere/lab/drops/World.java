@@ -181,6 +181,15 @@ final class World {
         hosts.get(seat).start();
     }
 
+    Host restartAsLiar(LyingHost.Lie lie) throws IOException {
+        Host liar = hosts.getFirst();
+        liar.machine.kill();
+        liar.lies = List.of(lie);
+        liar.start();
+        awaitAllServing();
+        return liar;
+    }
+
     /** Until the result is run. */
     Runnable cut(SimMachine one, Predicate<SimMachine> others) {
         return network.partition((from, to) -> (from == one && others.test(to)) || (to == one && others.test(from)));
