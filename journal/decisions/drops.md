@@ -63,6 +63,10 @@ Tickets that pay for several letters would save hosts a try at Argon2 for each, 
 - **The first copy would do.** It is safe against replay, as the model shows. But a letter that only one host had could be shown and then vanish with that disk. A reader now waits for the second.
 - **A watch would keep up.** It gave 12 KiB a round trip. At 100 letters a second for 20 s in virtual time, the last was shown 155 s late if the reader left stragglers to the watch, and 13 s late if it scanned everything again. A watch now names up to 512 records, and a scan for them ends at the last.
 
+## Readers that evicted each other
+
+Strangers' responses share 2 MiB at a host, and the stream that held most was ended for a newcomer. By the code, two owners who fetched a mebibyte each would end each other's streams for as long as a download took longer than a retry. A long response now waits, and only a stalled one is ended for it.
+
 ## Measured
 
 `./hollowmere lab drops scenarios/transfers/wakes.json`: 31 real routers on four cores, with `everyday`'s delays and loss. Throwaways, which pay, write to six owners. The floor of a further message is 811 ms, and 1,210 at the p99.
@@ -73,5 +77,11 @@ Tickets that pay for several letters would save hosts a try at Argon2 for each, 
 | first, stored | 87 | 2,413 | 2,978 | 3,697 |
 | further, stored | 783 | 824 | 1,003 | 1,187 |
 | further, shown | 783 | 1,065 | 1,761 | 2,571 |
+| **As built** | | | | |
+| first, stored | 174 | 1,765 | 2,075 | 2,499 |
+| further, stored | 1,566 | 731 | 898 | 1,073 |
+| further, shown | 1,566 | 1,146 | 1,834 | 3,384 |
+
+Each is one run, and other work on the router lies between them. The first block is also what a router's first contact in ten minutes costs. The busiest drop got about three letters a second. A watch is blind for a round trip after each answer, which is the likely cause of the tail of *shown*.
 
 A first contact spent a median of 601 ms on tunnels, 1,046 on the lookup and the card, 23 on sealing and postage, and 805 on the write. A card in the address would save a round trip, and make it 2,250 characters long.

@@ -8,7 +8,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -31,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A response takes the destination's memory until its caller acknowledges it, which a hostile caller never does. So
  * each member of the group has a budget, and all strangers share one. When a budget is exceeded, the stream that has
  * held most for longest is ended, as in longest-queue drop, and never the newcomer's short answer.
+ * A stranger's long response waits for room instead, or readers would end each other's streams in turn and none would finish.
  */
 public final class StreamServer {
     /** More would starve the router's own thread, in a flood of proofs to check. */
@@ -54,6 +59,16 @@ public final class StreamServer {
 
     /** No receipt is expected sooner, so among streams that are not yet late the largest is ended. */
     private static final long ROUND_TRIP_MILLIS = 1_000;
+
+    private static final int LONG_BYTES = 64 << 10;
+    /** Of the strangers' budget. The rest is for short responses. */
+    private static final int ROOM_FOR_LONG_BYTES = STRANGERS_BYTES / 16 * 15;
+
+    /** A response that others wait for has this long, and then must be acknowledged at that rate. */
+    private static final long HEAD_START_MILLIS = 3_000;
+
+    private static final int LEAST_BYTES_PER_MILLI = 50;
+    private static final long SEARCH_EVERY_MILLIS = 100;
 
     private record Call(long seq, byte[] request) {}
 
@@ -91,10 +106,32 @@ public final class StreamServer {
         long responseBytes;
         long charge;
         long waitingSince;
+        long acknowledgedBefore;
+        /** The length of the response to its first call, if that had no room. The call is then answered anew. */
+        int wantedBytes;
+
+        boolean hasItsTurn;
 
         Caller(Stream stream, Budget budget) {
             this.stream = stream;
             this.budget = budget;
+        }
+
+        boolean wantsRoom() {
+            return wantedBytes > 0 && !hasItsTurn;
+        }
+
+        boolean isStalled(long now) {
+            if (wantsRoom() && requestBytes > LONG_BYTES) return true;
+            return responseBytes > 0
+                    && now - waitingSince
+                            > HEAD_START_MILLIS
+                                    + (stream.bytesAcknowledged() - acknowledgedBefore) / LEAST_BYTES_PER_MILLI;
+        }
+
+        void beginWaiting(long now) {
+            waitingSince = now;
+            acknowledgedBefore = stream.bytesAcknowledged();
         }
 
         void endHold() {
@@ -119,6 +156,10 @@ public final class StreamServer {
     private final Set<Caller> ready = new LinkedHashSet<>();
     private final Budget strangers = new Budget(STRANGERS_BYTES, STRANGER_WINDOW_BYTES);
     private final Map<Address, Budget> members = new HashMap<>();
+    /** The shortest response first, and otherwise in turn, so that long ones which are never fetched keep out no shorter. */
+    private final NavigableMap<Integer, SequencedSet<Caller>> wantingRoom = new TreeMap<>();
+
+    private long nextSearchAt = Long.MIN_VALUE;
     private int working;
     private int atDisk;
 
@@ -161,14 +202,20 @@ public final class StreamServer {
         Caller caller = callers.get(stream);
         if (caller == null) return;
         caller.responseBytes -= caller.responses.remove();
-        caller.waitingSince = clock.getAsLong();
+        caller.beginWaiting(clock.getAsLong());
         advance(caller);
     }
 
     void onClosed(Stream stream) {
+        forget(stream);
+        dispatch();
+    }
+
+    private void forget(Stream stream) {
         Caller caller = callers.remove(stream);
         if (caller == null) return;
         ready.remove(caller);
+        stopWanting(caller);
         caller.budget.used -= caller.charge;
         caller.budget.charged.remove(caller);
         caller.endHold();
@@ -206,7 +253,9 @@ public final class StreamServer {
     /** Requests take memory too until they are answered, but are the caller's doing only while it blocks its stream. */
     private void charge(Caller caller) {
         Budget budget = caller.budget;
-        long charge = caller.unborrowedBytes() + (caller.isBlocked() ? caller.requestBytes : 0);
+        long charge = caller.unborrowedBytes()
+                + (caller.isBlocked() || caller.wantsRoom() ? caller.requestBytes : 0)
+                + (caller.hasItsTurn ? caller.wantedBytes : 0);
         budget.used += charge - caller.charge;
         caller.charge = charge;
         if (charge > 0) budget.charged.add(caller);
@@ -220,11 +269,43 @@ public final class StreamServer {
     }
 
     private void evict(Caller caller) {
-        onClosed(caller.stream);
+        forget(caller.stream);
         caller.stream.abort(Reason.PEER_FULL);
     }
 
+    private boolean makeRoomFor(int bytes) {
+        long now = clock.getAsLong();
+        while (strangers.used + bytes > ROOM_FOR_LONG_BYTES) {
+            if (now < nextSearchAt) return false;
+            Optional<Caller> stalled = strangers.charged.stream()
+                    .filter(it -> it.isStalled(now))
+                    .max(Comparator.comparingLong(it -> it.charge));
+            if (stalled.isEmpty()) nextSearchAt = now + SEARCH_EVERY_MILLIS;
+            else evict(stalled.get());
+        }
+        return true;
+    }
+
+    private void stopWanting(Caller caller) {
+        wantingRoom.computeIfPresent(
+                caller.wantedBytes / LONG_BYTES, (_, alike) -> alike.remove(caller) && alike.isEmpty() ? null : alike);
+    }
+
+    private void giveTurns() {
+        while (!wantingRoom.isEmpty()) {
+            Caller next = wantingRoom.firstEntry().getValue().getFirst();
+            if (!makeRoomFor(next.wantedBytes)) return;
+            if (!callers.containsKey(next.stream)) continue;
+            stopWanting(next);
+            next.hasItsTurn = true;
+            if (next.responses.isEmpty()) next.beginWaiting(clock.getAsLong());
+            ready.add(next);
+            charge(next);
+        }
+    }
+
     private void dispatch() {
+        giveTurns();
         while (working < MAX_WORKING && working + atDisk < MAX_THREADS && !ready.isEmpty()) {
             Caller caller = ready.iterator().next();
             ready.remove(caller);
@@ -304,11 +385,24 @@ public final class StreamServer {
     /** A request is acknowledged only now, so the streaming layer's window bounds the queue of requests. */
     private void onResponse(Caller caller, byte[] response) {
         if (!callers.containsKey(caller.stream)) return;
+        if (caller.budget == strangers
+                && response.length > LONG_BYTES
+                && !caller.hasItsTurn
+                && strangers.used + response.length > ROOM_FOR_LONG_BYTES) {
+            caller.wantedBytes = response.length;
+            wantingRoom
+                    .computeIfAbsent(response.length / LONG_BYTES, _ -> new LinkedHashSet<>())
+                    .add(caller);
+            charge(caller);
+            return;
+        }
+        caller.hasItsTurn = false;
+        caller.wantedBytes = 0;
         Call call = caller.calls.remove();
         caller.hold = null;
         caller.stream.ack(call.seq);
         caller.requestBytes -= call.request.length + MESSAGE_OVERHEAD;
-        if (caller.responses.isEmpty()) caller.waitingSince = clock.getAsLong();
+        if (caller.responses.isEmpty()) caller.beginWaiting(clock.getAsLong());
         for (byte[] piece : Pieces.of(response)) {
             caller.responses.add(piece.length + MESSAGE_OVERHEAD);
             caller.responseBytes += caller.responses.getLast();

@@ -91,6 +91,24 @@ class StreamServerTest {
     }
 
     @Test
+    void strangersWhoDownloadAtOnceTakeTurnsAndOnlyOneThatStallsIsEnded() {
+        var readers = new ArrayList<FakeStream>();
+        for (int i = 1; i <= 30; i++) {
+            readers.add(new FakeStream(address(i)));
+            readers.getLast().ask(256);
+        }
+        List<FakeStream> stalled = readers.subList(0, 7);
+        now += 10_000;
+        new FakeStream(address(99)).ask(2);
+
+        for (FakeStream reader : readers.subList(7, 30)) {
+            assertThat(reader.unacknowledged).containsExactly(256 << 10);
+            reader.acknowledge();
+        }
+        assertThat(readers.stream().filter(it -> it.ended)).isEqualTo(stalled);
+    }
+
+    @Test
     void heldRequestsHaveTheirReceiptsAndKeepNobodyWaiting() {
         var watchers = new ArrayList<FakeStream>();
         for (int i = 1; i <= 50_000; i++) {

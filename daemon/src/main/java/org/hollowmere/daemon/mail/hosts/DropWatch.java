@@ -37,7 +37,7 @@ final class DropWatch implements AutoCloseable {
     private final Watch watch;
     private final Listener listener;
     private final Runnable onNews;
-    private final SequencedMap<RecordId, Heard> heardOnce = new LinkedHashMap<>();
+    private final SequencedMap<Position, Heard> heardOnce = new LinkedHashMap<>();
     private volatile boolean isClosed;
 
     /** @param onNews follows the listener's calls */
@@ -64,8 +64,7 @@ final class DropWatch implements AutoCloseable {
                                 && Futures.hasPassed(
                                         SECOND_HOST_WITHIN,
                                         heardOnce.firstEntry().getValue().at)))
-                    listener.onPushed(
-                            DropKey.positionOf(heardOnce.pollFirstEntry().getKey()), null);
+                    listener.onPushed(heardOnce.pollFirstEntry().getKey(), null);
                 if (!Futures.hasPassed(POLL_PERIOD, polledAt)) continue;
                 polledAt = Platform.current().nanoTime();
                 listener.poll();
@@ -83,10 +82,11 @@ final class DropWatch implements AutoCloseable {
     }
 
     private void onHeard(Address host, RecordId id, @Nullable Entry letter) {
-        Heard first =
-                heardOnce.putIfAbsent(id, new Heard(host, Platform.current().nanoTime()));
+        Position position = DropKey.positionOf(id);
+        Heard first = heardOnce.putIfAbsent(
+                position, new Heard(host, Platform.current().nanoTime()));
         if (first == null || first.host.equals(host)) return;
-        heardOnce.remove(id);
-        listener.onPushed(DropKey.positionOf(id), letter);
+        heardOnce.remove(position);
+        listener.onPushed(position, letter);
     }
 }
