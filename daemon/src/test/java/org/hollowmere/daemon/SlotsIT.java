@@ -10,6 +10,7 @@ import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -74,6 +75,27 @@ class SlotsIT {
             } finally {
                 NETWORK.signal(10, "CONT");
             }
+        }
+    }
+
+    @Test
+    void anInvitationStandsForTheAddressUntilTheListIsFoundDamaged() throws Exception {
+        try (Client site = NETWORK.connect(7);
+                Client reader = NETWORK.connect(VISITOR)) {
+            String invitation = Client.await(site.request("invite", "name", "club", "reader", "ada"))
+                    .text("invitation");
+            site.open("club");
+            reader.openThrowaway();
+            assertThat(reader.lookup(invitation).objects("leases")).isNotEmpty();
+            Client.await(reader.request("ping", "address", invitation));
+            Client.await(reader.send("s", invitation, new byte[1]));
+            Events.next(site, Event.Message.class);
+
+            Files.writeString(NETWORK.data(7).resolve("destinations/club.readers"), "damage");
+            assertThat(Run.hollowmere("keys", "revoke", "club", "ada", "--data", NETWORK.data(7))
+                            .err())
+                    .contains("is damaged");
+            Events.next(reader, Event.Failed.class);
         }
     }
 

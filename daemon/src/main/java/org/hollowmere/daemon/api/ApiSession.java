@@ -265,7 +265,7 @@ final class ApiSession {
     private void offerSite(PendingOpen attempt, SiteKeys keys, Service service) {
         if (attempt.isAnswered()) return;
         try {
-            if (services.sites().isTaken(keys.seed(), service)) attempt.fail(Rejection.taken());
+            if (services.sites().isTaken(keys.seed(), service)) attempt.fail(Rejection.siteTaken());
             else offer = services.sites().offer(keys.seed(), service, attempt::succeed);
             if (offer != null) keys.restrict(offer.destination());
         } catch (Refused e) {

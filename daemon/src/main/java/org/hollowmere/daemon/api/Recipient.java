@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.api;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
@@ -11,7 +12,8 @@ import org.hollowmere.daemon.mail.send.DropStream;
 /** What a {@code send} names as {@code to}. */
 sealed interface Recipient {
     static Recipient parse(String text) throws Rejection {
-        if (!DropAddress.resembles(text)) return new Online(ApiRequest.parseAddress(text));
+        if (SiteInvitation.isMeant(text) || !DropAddress.resembles(text))
+            return new Online(ApiRequest.parseAddress(text));
         try {
             return new AtDrop(DropAddress.parse(text));
         } catch (Malformed e) {

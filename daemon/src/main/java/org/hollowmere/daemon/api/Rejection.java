@@ -47,6 +47,11 @@ final class Rejection extends Exception {
                         + " To receive, open a mailbox with hosts, and give out its drop. Or start the router without --sleep.");
     }
 
+    static Rejection siteTaken() {
+        return inUse(
+                "That name is open in another application, in another slot, or with another target. Stop that, or choose another name.");
+    }
+
     static Rejection taken() {
         return inUse("Another application has that name open. Stop it, or choose another name.");
     }

@@ -137,7 +137,13 @@ final class KeysCommand {
             @Parameters(paramLabel = "READER", description = "The name under which the reader was invited.")
                     String reader)
             throws Problem {
-        data.directory().readers(name).revoke(reader);
+        var _ = data.directory().savedKeys(name);
+        try {
+            data.directory().readers(name).revoke(reader);
+        } catch (Problem e) {
+            tellRouter(name, data.directory()); // If the list is damaged, the router then lets nobody in.
+            throw e;
+        }
         tellRouter(name, data.directory());
         output.show(
                 Json.object("ok", true, "name", name, "reader", reader),

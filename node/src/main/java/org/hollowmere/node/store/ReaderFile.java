@@ -143,7 +143,8 @@ public record ReaderFile(DataDirectory directory, String name) {
 
     private Problem unusable(String why) throws Problem {
         return new Problem(
-                "The list of readers of " + name + ", " + path() + ", " + why + ". Nobody is let in without it.",
+                "The list of readers of " + name + ", " + path() + ", " + why
+                        + ". The site cannot be opened without it.",
                 "Restore it, or move it away and use `hollowmere keys import`. `hollowmere keys invite --new-list` starts again with no readers.");
     }
 
