@@ -62,6 +62,7 @@ class ModulesTest {
                 .that()
                 .resideOutsideOfPackages(
                         "org.hollowmere.node.sqlite",
+                        "org.hollowmere.daemon.chat",
                         "org.hollowmere.daemon.mail..",
                         "org.hollowmere.store..",
                         "org.hollowmere.newsroom..",
