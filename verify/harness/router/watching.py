@@ -11,6 +11,7 @@ from asyncio import sleep
 from common.application import address, ask
 from common.history import note
 from common.knobs import WALL
+from common.routers import RouterProcess
 from common.tasks import within
 from router.state import CONSOLE_PORT, MARK, Router, routers, run
 
@@ -36,7 +37,7 @@ async def _metrics(router: Router) -> bytes:
     return b""
 
 
-def _memory_holds(router: Router, needles: list[bytes]) -> bool:
+def memory_holds(router: RouterProcess, needles: list[bytes]) -> bool:
     with open(router.proc / "mem", "rb", 0) as memory, open(router.proc / "maps") as maps:
         for low, high in ([int(x, 16) for x in m.split()[0].split("-")] for m in maps if " rw" in m):
             with contextlib.suppress(OSError):
@@ -57,7 +58,7 @@ async def inspect_router(router: Router) -> None:
     held = b"".join(f.read_bytes() for f in router.dir.rglob("*") if f.is_file() and router in run.relays)
     found = any(needle in held for needle in needles)
     if router in (run.relays[-1], next(r for r in routers if r.process), routers[-1]) and not router.exited():
-        found = found or _memory_holds(router, words + texts[:3])
+        found = found or memory_holds(router, words + texts[:3])
     if router is routers[-1] and not found:
         note("checker_error", what="the search for keys is blind")
     errors = re.findall(rb".*(?:Internal error|OutOfMemory|Exception in thread).*", public)
