@@ -1,7 +1,7 @@
 # The replicated store gave up two things that 179b17f6 kept
 
     Findings: new
-    Status: open
+    Status: not a bug
     Test: verify/harness/run newsroom --only three_hosts_one_down_others_restart,a_host_shows_an_old_roster_of_two
 
 When the newsroom moved to the store, two rows' stories [were made to ask less](../reviews/changes-after-4aca819d.md), and so went on being reported as kept. Their old claims are back, beside the weaker ones, and both broke with seed 71002.
@@ -10,3 +10,5 @@ When the newsroom moved to the store, two rows' stories [were made to ask less](
 - **T54.** With a liar among two hosts, mail had to pass. Two hosts now need each other for everything, so the liar can stop it. The source is told that the tip failed.
 
 Nothing is lost or misreported in either. A cure would change [the store's quorums](../../docs/protocol/store.md). Three other stories also went from two hosts to three, and were not restored: `run_this_again`, `sent_again_after_another_tip` and `a_full_host_heeds_a_removal`.
+
+**A second reader [found both claims wrong for the store](../reviews/one-harness-second-reading.md#t19-and-t54)**, whose design chose this loss of availability, and replaced them. The loss itself remains.

@@ -160,7 +160,7 @@ Real histories were also changed in one place at random, by dropping, repeating 
 - **R72** has a rule and the plan `slow-hosts`.
 - **"A reply may be waiting"** must come with "there may be more", never with "No reply is waiting", and must be gone at the end. It excuses nothing by itself.
 
-`two_hosts_one_down_one_restarted` still requires one tip to be both refused (T57) and sent (T20), as it did before. Which of the two is wrong is [an open question](../bugs/tip-sealed-on-one-hosts-word.md).
+`two_hosts_one_down_one_restarted` still requires one tip to be both refused (T57) and sent (T20), as it did before. [A second reading](one-harness-second-reading.md) has since settled that, and T19 and T54.
 
 ## The first runs
 

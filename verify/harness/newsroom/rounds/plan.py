@@ -42,6 +42,7 @@ async def play_rounds(host_count: int, scripted: bool) -> None:
         minutes = range(math.ceil(began / 60), math.ceil(time.time() / 60) + 1)
         note("set_up", minutes=[time.strftime(" %-I:%M %p", time.localtime(60 * minute)) for minute in minutes])
         await room.greet((GUEST, *STAFF))
+        await sleep(60 * minutes[-1] + 3 - time.time())  # So that no later alarm can name one of those minutes.
         if scripted:
             await Script(desks, sources, administrator).run()
         else:

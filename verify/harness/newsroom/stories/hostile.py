@@ -9,7 +9,7 @@ from newsroom.commands import Said, whole
 from newsroom.files import file_of
 from newsroom.room import Room
 from newsroom.routers import Router
-from newsroom.sentences import FILES_LOST, MAY_HAVE_LOST
+from newsroom.sentences import FILES_LOST, FILES_MISSING, MAY_HAVE_LOST
 from newsroom.story import STORIES, Story, first_thread, story, warned
 
 
@@ -51,25 +51,41 @@ async def patiently(look: Callable[[], Awaitable[Said]], letter: Said) -> Said:
     return shown
 
 
+def noticed(letter: Said, reading: Said) -> object:
+    """Whether its writer was told that it failed, or its reader that something may be missing."""
+    return letter.code or warned(reading) or (reading.row(letter.msg) and reading.says(*FILES_MISSING))
+
+
 async def converse_through(room: Room, *rounds: list[str]) -> None:
-    """In each round the liar tells these lies, while a tip and its reply pass, each with a file."""
+    """In each round the liar tells these lies, while a tip and its reply pass, each with a file.
+
+    Two hosts need each other for everything, so there the liar may stop mail, but never unnoticed or for good."""
     liar, *_ = await open_with_a_liar(room)
-    letters = []
+    letters, may_stop = [], room.size == 2
     for lies in rounds:
         lie(liar, *lies)
         letters.append(tip := await room.send("s", file_of(100_000)))
         inbox = await patiently(lambda: room.inbox("Ada"), tip)
-        if not room.claim("T54", not tip.code and whole(inbox, tip), f"{lies} hides no tip", tip, inbox):
+        passed = not tip.code and whole(inbox, tip)
+        room.claim("T54", passed or (may_stop and noticed(tip, inbox)), f"{lies} hides no tip", tip, inbox)
+        if not passed:
             continue
         letters.append(reply := await room.reply("Ada", first_thread(inbox), file_of(100_000)))
         visit = await patiently(lambda: room.replies("s"), reply)
-        room.claim("T54", whole(visit, reply), f"{lies} hides no reply", reply, visit)
+        unhidden = whole(visit, reply) or (may_stop and noticed(reply, visit))
+        room.claim("T54", unhidden, f"{lies} hides no reply", reply, visit)
         written = {each.msg: each.sum for each in letters}
         for shown in inbox, visit:
             names = [row["msg"] for row in shown.rows if "msg" in row]
             true = all(written.get(row["msg"]) == row["sum"] for row in shown.rows if "msg" in row)
             room.claim("T54", true and len(set(names)) == len(names), f"{lies} forges and repeats nothing", shown)
         room.claim("T54", not inbox.says(MAY_HAVE_LOST, FILES_LOST), f"{lies} raises no warning of loss", inbox)
+    if may_stop:
+        lie(liar)
+        inbox, visit = await room.inbox("Ada"), await room.replies("s")
+        for sent in (each for each in letters if not each.code):
+            shown = inbox if sent.kind == "send" else visit
+            room.claim("T54", whole(shown, sent), "what was called sent arrives once the lies end", sent, shown)
 
 
 @among_three_and_two
@@ -128,7 +144,8 @@ async def a_host_shows_an_old_roster(room: Room) -> None:
     await room.publish()
     lie(liar, "FIRST_ANSWER")
     both = await room.send("t")
-    room.claim("T54", not both.code and both.rows[-1]["readers"] == ["Ada"], "the newer roster wins", both)
+    newer = both.rows[-1]["readers"] == ["Ada"] if not both.code else room.size == 2
+    room.claim("T54", newer, "the newer roster wins", both)
     for host in honest[:-1]:
         host.pause()
         two = await room.send("v")

@@ -13,7 +13,7 @@ from newsroom.commands import confirmed, joining, on_two_disks, whole
 from newsroom.files import file_of, named
 from newsroom.room import Room
 from newsroom.routers import Router
-from newsroom.sentences import FILES_LOST, MAY_HAVE_LOST, NOT_BELIEVED
+from newsroom.sentences import FILES_LOST, MAY_HAVE_LOST, NOT_BELIEVED, ONE_ROSTER, UNCHECKED_ROSTER
 from newsroom.story import first_thread, story, told_of_loss, warned
 
 
@@ -32,8 +32,7 @@ async def two_hosts_one_down_one_restarted(room: Room) -> None:
     )
     room.claim("T13", warned(listing) and warned(visit), "a restarted host is not believed alone", listing, visit)
     nothing = refused.code and refused.says("nothing was sent", "Nothing was sent")
-    room.claim("T57", refused.code and agreed.code, "nothing is sealed on one host's word, even with consent", agreed)
-    room.claim("T64", nothing, "without consent nothing is sealed on one host's word", refused)
+    room.claim("T57", nothing, "without consent nothing is sealed on a restarted host's word", refused)
     told = not agreed.code and agreed.says("cannot check") and agreed.rows[-1]["state"] == "one_disk"
     room.claim("T20", told, "with consent it is sent, after a warning, and said to be on one disk", agreed)
     two.start()
@@ -88,9 +87,8 @@ async def three_hosts_one_down_others_restart(room: Room) -> None:
         await sleep(40)
         tips.append(tip := await room.send("s", file_of(300_000)))
         inbox = await room.inbox("Ada")
-        sure = confirmed(tip) and not tip.rows[-1]["provisional"]
-        room.claim("T19", sure, f"when {who} restarted, a tip is confirmed", tip)
-        room.claim("T19", sure or on_two_disks(tip), f"when {who} restarted, a source is told what is known", tip)
+        exact = on_two_disks(tip) and tip.rows[-1]["provisional"] and tip.says(UNCHECKED_ROSTER, ONE_ROSTER)
+        room.claim("T19", exact, f"when {who} restarted, a source writes, and is told exactly what is known", tip)
         room.claim("T19", whole(inbox, tip), f"when {who} restarted, a desk reads", tip, inbox)
         room.claim("T9", warned(inbox), "and is told that there may be more", inbox)
     three.start()
@@ -102,6 +100,29 @@ async def three_hosts_one_down_others_restart(room: Room) -> None:
         "the warnings end when the third is back",
         inbox,
     )
+
+
+async def lose_one_of_two_disks(room: Room, seat: int) -> None:
+    one, _, three = hosts = await room.open(3)
+    three.kill()
+    one.restart()
+    await sleep(40)
+    tip = await room.send("s", file_of(300_000))
+    hosts[seat].come_back()
+    three.start()
+    await room.settled()
+    inbox = await room.inbox("Ada")
+    room.claim("T19", on_two_disks(tip) and whole(inbox, tip), "a tip on two disks outlives either", tip, inbox)
+
+
+@story("hosts")
+async def an_unconfirmed_tip_loses_the_restarted_disk(room: Room) -> None:
+    await lose_one_of_two_disks(room, 0)
+
+
+@story("hosts")
+async def an_unconfirmed_tip_loses_the_serving_disk(room: Room) -> None:
+    await lose_one_of_two_disks(room, 1)
 
 
 @story("hosts", also_with_three=True)
@@ -116,7 +137,8 @@ async def old_disk_while_the_other_is_paused(room: Room) -> None:
     two.pause()
     one.come_back(old)
     await sleep(25)
-    early, visit, late = await asyncio.gather(room.inbox("Cy"), room.replies("s"), room.send("t"))
+    unwilling = room.send("t", options=["--no-send-unchecked"])
+    early, visit, late = await asyncio.gather(room.inbox("Cy"), room.replies("s"), unwilling)
     two.resume()
     await room.settled()
     inbox = await room.inbox("Cy")
@@ -428,5 +450,5 @@ async def the_last_host_comes_back_with_a_disk_from_before_another(room: Room) -
     await room.replace(3, "--lost")
     await room.publish(accept_loss=True)
     await room.settled()
-    tip = await room.send("s")
+    tip = await room.send("s", options=["--no-send-unchecked"])
     room.claim("T19", not tip.code and tip.rows[-1]["readers"] == ["Ada"], "publish opens the newsroom again", tip)

@@ -1,9 +1,10 @@
 """What may be done on the word of one host."""
 
-from asyncio import sleep
+from asyncio import gather, sleep
 
 from newsroom.commands import whole
 from newsroom.room import Room
+from newsroom.sentences import NOT_SENT
 from newsroom.story import first_thread, story, warned
 
 
@@ -17,6 +18,8 @@ async def replies_wait_for_a_second_host(room: Room) -> None:
     inbox, visit = await room.inbox("Ada"), await room.replies("s")
     room.claim("T64", whole(inbox, unfetched) and warned(inbox), "a desk fetches tips, with a warning", inbox)
     room.claim("T64", not visit.row(earlier.msg) and warned(visit), "no reply is shown, nor called absent", visit)
+    refused = await room.send("u", options=["--no-send-unchecked"])
+    room.claim("T57", refused.code and refused.says(*NOT_SENT), "without consent no tip is sent", refused)
     later = await room.reply("Ada", thread)
     room.claim("T64", later.code, "no reply is sent", later)
     two.start()
@@ -36,9 +39,12 @@ async def a_source_consents_to_an_old_roster(room: Room) -> None:
     two.kill()
     one.come_back(old)
     await sleep(25)
-    tip = await room.send("s", options=["--send-unchecked"])
+    refused, tip = await gather(*(room.send(f"s{no}", options=[f"--{no}send-unchecked"]) for no in ("no-", "")))
+    for promise in "T33", "T57":
+        room.claim(promise, refused.code and refused.says(*NOT_SENT), "without consent no tip is sealed", refused)
     room.claim("T20", tip.code or tip.says("cannot check"), "the source is warned", tip)
-    room.claim("T33", tip.code or "Ben" not in tip.rows[-1]["readers"], "nothing is sealed to one who has left", tip)
+    marked = tip.code or (tip.rows[-1]["provisional"] and tip.rows[-1]["readers"] == ["Ada", "Ben"])
+    room.claim("T20", marked, "the receipt names the one who has left, and says that the list is unchecked", tip)
     early = await room.inbox("Ben")
     two.start()
     await room.settled()
