@@ -21,11 +21,10 @@ SUITE = Suite(
     "People converse through drops, by the socket, by chat and from sleeping routers, while mail hosts fail",
     play,
     {
-        "chat": "--chatters 3 --people 2 --load 0.5 --faults kill,wipe,replace,kill-two,old-disk,pause",
-        "sleep": "--sleepers 2 --people 1 --load 0.5 --largest 20000 "
-        "--faults none,kill,wipe,replace-dead,none,old-disk",
-        "two": "--people 2 --apart --faults kill,wipe,replace,old-disk,cut,replace-dead,pause,wipe,kill-all",
-        "five": "--people 5 --faults wipe,replace-dead,kill,old-disk,pause,replace,cut,old-disk,kill-two",
+        "chat": "--chatters 3 --people 2 --faults kill,wipe,replace,kill-two,old-disk,pause",
+        "sleep": "--sleepers 2 --people 1 --largest 20000 --faults none,kill,wipe,replace-dead,none,old-disk",
+        "two": "--people 2 --apart --load 3 --faults kill,wipe,replace,old-disk,cut,replace-dead,pause,wipe,kill-all",
+        "five": "--people 5 --load 2 --faults wipe,replace-dead,kill,old-disk,pause,replace,cut,old-disk,kill-two",
     },
     {"five-apart": "--people 5 --apart --faults old-disk,kill,replace,wipe,pause,replace-dead,cut,wipe,kill-two"},
     [
