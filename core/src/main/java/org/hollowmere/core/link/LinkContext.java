@@ -14,6 +14,7 @@ record LinkContext(
         CapacityEstimator capacity,
         LinkRtt.Ensemble ensemble,
         LineDelay lineDelay,
+        Lateness lateness,
         FrameMemory memory,
         LinkTable table,
         LinkListener listener,

@@ -10,6 +10,7 @@ final class LinkRtt {
     /** Most round trips are shorter. A timeout that covered all of them would make every lost initiation expensive. */
     private static final int INITIAL_TIMEOUT_MILLIS = 200;
 
+    private static final int MILLIS_PER_CREEP = 200;
     private static final int GRANULARITY_MILLIS = 4;
 
     /**
@@ -30,6 +31,8 @@ final class LinkRtt {
     private float reorderWindow;
     private boolean hasReordered;
     private int latest;
+    private int least = Integer.MAX_VALUE;
+    private long leastAt;
 
     LinkRtt(Ensemble ensemble) {
         this.ensemble = ensemble;
@@ -56,6 +59,15 @@ final class LinkRtt {
         float error = Math.min(millis - estimate.mean(), estimate.mean() + MAX_ERROR_MILLIS);
         estimate.add(estimate.mean() + error);
         ensemble.deviation += (Math.min(Math.abs(error), MAX_ERROR_MILLIS) - ensemble.deviation) / 256;
+    }
+
+    /** By how much the latest sample exceeds the least. That creeps upwards, since the route may have become longer. */
+    int takeExcess(long now) {
+        long base = least == Integer.MAX_VALUE ? latest : least + (now - leastAt) / MILLIS_PER_CREEP;
+        if (latest > base) return (int) (latest - base);
+        least = latest;
+        leastAt = now;
+        return 0;
     }
 
     /** A packet that a later one had overtaken was acknowledged after all, this long after it was sent. */

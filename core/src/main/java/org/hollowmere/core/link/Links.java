@@ -96,6 +96,7 @@ public final class Links {
                 capacity,
                 new LinkRtt.Ensemble(),
                 new LineDelay(timers, table, id),
+                new Lateness(timers),
                 memory,
                 table,
                 listener,
@@ -257,6 +258,11 @@ public final class Links {
     /** How long a round trip may take while our own line adds seconds to each, and otherwise 0. */
     public long patienceMillis() {
         return context.lineDelay().patienceMillis();
+    }
+
+    /** By how much most neighbours' answers are late, up to 2 s, or 0 if they are in time. Whoever is late should do less. */
+    public long latenessMillis() {
+        return context.lateness().millis();
     }
 
     /** Tests our line once more, without showing our address to anybody new. */

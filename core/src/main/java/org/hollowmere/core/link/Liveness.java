@@ -22,6 +22,9 @@ final class Liveness {
      */
     private static final int HELD_PROBES_TO_FAIL = 18;
 
+    /** While there is {@link Lateness}, one probe stands for so many, and waits as long as they would and that much more. */
+    private static final int WEIGHT_IF_LATE = 3;
+
     private static final int RESPONDER_KEEPALIVE_MILLIS = 2_500;
 
     /** Long enough for a dialler that has moved to miss a keepalive, and probe from its new address. */
@@ -91,12 +94,12 @@ final class Liveness {
         probes = 0;
     }
 
-    void onSent(boolean probe, long now) {
+    void onSent(boolean probe, int lateness, long now) {
         sentAt = now;
         if (!probe) return;
         probedAt = now;
         probes++;
-        silentProbes++;
+        silentProbes += lateness > 0 ? WEIGHT_IF_LATE : 1;
     }
 
     boolean isSuspect() {
@@ -116,7 +119,8 @@ final class Liveness {
     }
 
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */
-    long nextProbeAt(int timeout) {
+    long nextProbeAt(int timeout, int lateness) {
+        if (lateness > 0) return probedAt + WEIGHT_IF_LATE * MAX_PROBE_GAP_MILLIS + lateness;
         return probedAt + (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS));
     }
 

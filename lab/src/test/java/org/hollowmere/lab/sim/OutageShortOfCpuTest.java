@@ -24,6 +24,26 @@ class OutageShortOfCpuTest {
                 "sizes": [{"share": 0.8, "min": 64, "max": 900}, {"share": 0.2, "min": 900, "max": 8192}],
                 "hot_destinations": 0, "hot_share": 0}""";
 
+    /** Starting together filled their cores, and the probes and builds for relays that only seemed dead kept them full. */
+    @Test
+    void routersThatHaveFilledTheirCoresRecover(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "everyday",
+                "routers=48",
+                "network.routers_per_core=36",
+                "network.lines.0.packet_us=100",
+                "network.lines.1.packet_us=100",
+                "network.lines.2.packet_us=100",
+                "churn_per_hour=0",
+                "warmup_s=150",
+                "duration_s=20");
+
+        JsonNode messages = SimulationTest.run(plan, Settings.of(1, true), out).at("/messages");
+
+        assertThat(messages.at("/confirmed").asLong()).isGreaterThan(100);
+        assertThat(messages.at("/failed").asLong()).isZero();
+    }
+
     /**
      * The repairs made every router late. Home relays took that for a full line, and sent all their tunnels away. Those
      * filled the servers, and two builds in five were refused.

@@ -1,5 +1,7 @@
 package org.hollowmere.core.tunnel.client;
 
+import java.util.function.LongSupplier;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timers;
 
@@ -17,11 +19,31 @@ final class BuildBudget {
     /** While short of CPU, for all the pools that can do without. */
     private static final double DEFERRABLE_PER_SECOND = 1;
 
+    /** While most relays are short of CPU, a build must end before another begins. The later they are, the fewer builds there are. */
+    private static final int UNDER_WAY_IF_LATE = 3;
+
+    /** By so many must recent refusals for want of CPU outnumber successes. A few slow or hostile relays cannot cause that. */
+    private static final int EXCESS_REFUSALS = 3;
+
+    private static final long REFUSALS_COUNT_MILLIS = 10_000;
+
+    /** While short of CPU, each such refusal holds back all the pools that can wait. */
+    private static final long PAUSE_AFTER_REFUSAL_MILLIS = 2_500;
+
+    private final Timers timers;
+    private final RateMeter excessRefusals = new RateMeter(10_000);
+    private final LongSupplier lateness;
+    private final LongSupplier underWay;
     private final TokenBucket tries;
     private final TokenBucket deferrable;
+    private long refusedUntil = Long.MIN_VALUE;
+    private long deferUntil = Long.MIN_VALUE;
     private boolean shortOfCpu;
 
-    BuildBudget(Timers timers) {
+    BuildBudget(Timers timers, LongSupplier lateness, LongSupplier underWay) {
+        this.timers = timers;
+        this.lateness = lateness;
+        this.underWay = underWay;
         tries = new TokenBucket(timers, 2, 240);
         deferrable = new TokenBucket(timers, DEFERRABLE_PER_SECOND, 1);
     }
@@ -30,8 +52,14 @@ final class BuildBudget {
         shortOfCpu = isShort;
     }
 
+    /** Whether this router is, or most of its neighbours are. */
     boolean isShortOfCpu() {
-        return shortOfCpu;
+        return shortOfCpu || areOthersShort();
+    }
+
+    /** For a pool that has lost its tunnels. */
+    boolean mayRepair() {
+        return !areOthersShort() || underWay.getAsLong() < UNDER_WAY_IF_LATE;
     }
 
     boolean mayTry() {
@@ -40,7 +68,8 @@ final class BuildBudget {
 
     /** For a build that can wait. */
     boolean takeDeferrable() {
-        return !shortOfCpu || deferrable.take();
+        if (areOthersShort() && underWay.getAsLong() > 0) return false;
+        return !isShortOfCpu() || (timers.now() >= deferUntil && deferrable.take());
     }
 
     void onStarted() {
@@ -49,5 +78,17 @@ final class BuildBudget {
 
     void onBuilt() {
         tries.spend(-TRIES_PER_TUNNEL);
+        excessRefusals.add(-1, timers.now());
+    }
+
+    void onRefusedForCpu() {
+        excessRefusals.add(1, timers.now());
+        if (excessRefusals.recentTotal(timers.now()) >= EXCESS_REFUSALS)
+            refusedUntil = timers.now() + REFUSALS_COUNT_MILLIS;
+        if (isShortOfCpu()) deferUntil = timers.now() + PAUSE_AFTER_REFUSAL_MILLIS;
+    }
+
+    private boolean areOthersShort() {
+        return lateness.getAsLong() > 0 || timers.now() < refusedUntil;
     }
 }

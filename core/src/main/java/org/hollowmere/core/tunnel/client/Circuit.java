@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Circuit {
     /** Longer than a hop waits for the next, so that silence here means that the guard itself did not answer. */
     private static final long BUILD_WITHIN_MILLIS = 8_000;
+    /** It waits so many times the lateness of links longer, which is also more than a hop does. */
+    private static final int LATE_ROUND_TRIPS = 8;
 
     /** What was sent into a stall may time out after it has ended: a build, or the last of several echoes. */
     private static final long STALL_EXPLAINS_MILLIS = 12_000;
@@ -106,7 +108,7 @@ public final class Circuit {
         this.rateClass = rateClass;
         this.builder = builder;
         this.startedAt = env.now();
-        this.timeout = env.timers().timer(this::onSilence);
+        this.timeout = env.timers().timer(this::onTimeout);
     }
 
     /** A hop whose key is invalid fails the build as an unreachable one does: lists of relays are not all signed. */
@@ -213,6 +215,10 @@ public final class Circuit {
         for (Contact hop : hops) circuits.reputation().onWorked(hop.id(), startedAt);
     }
 
+    boolean isBuilding() {
+        return timeout.isSet();
+    }
+
     boolean wasBuilt() {
         return user != null;
     }
@@ -267,6 +273,7 @@ public final class Circuit {
 
     private void onNotAccepted(int hop, BuildReply answer) throws Malformed {
         if (answer instanceof BuildReply.Refused(BuildRefusal why, int retryAfterSeconds)) {
+            if (why == BuildRefusal.CPU) circuits.budget().onRefusedForCpu();
             onRefused(hop, 1000L * Math.min(retryAfterSeconds, why == BuildRefusal.STALE ? 1 : LONGEST_RETRY_SECONDS));
             return;
         }
@@ -291,6 +298,12 @@ public final class Circuit {
     private void ban(int hop, long millis) {
         circuits.reputation().ban(hops.get(hop).id(), millis);
         if (hop == 0) guard.backOff(millis);
+    }
+
+    private void onTimeout() {
+        long dueAt = startedAt + BUILD_WITHIN_MILLIS + LATE_ROUND_TRIPS * circuits.latenessMillis();
+        if (circuits.env().now() < dueAt) timeout.at(dueAt);
+        else onSilence();
     }
 
     private void onSilence() {

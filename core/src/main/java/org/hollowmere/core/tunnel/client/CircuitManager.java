@@ -81,7 +81,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        budget = new BuildBudget(env.timers());
+        budget = new BuildBudget(env.timers(), links::latenessMillis, this::buildsUnderWay);
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);
@@ -212,6 +212,14 @@ public final class CircuitManager {
 
     boolean hasAnyoneAnsweredSince(long time) {
         return links.answeredAt() > time;
+    }
+
+    long latenessMillis() {
+        return links.latenessMillis();
+    }
+
+    private long buildsUnderWay() {
+        return all.stream().filter(Circuit::isBuilding).count();
     }
 
     boolean isUplinkFull() {

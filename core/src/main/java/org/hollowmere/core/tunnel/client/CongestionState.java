@@ -1,8 +1,10 @@
 package org.hollowmere.core.tunnel.client;
 
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.Onion;
 
 /**
  * What a destination knows of the network as a whole, from all of its tunnels. It limits nothing: it says when hedging
@@ -17,6 +19,7 @@ public final class CongestionState {
     private static final long FAILURE_MEMORY_MILLIS = 60_000;
 
     private final Timers timers;
+    private final LongSupplier lateness;
     private long queueDelay;
     private long failedAt;
     private long congestedAt = Long.MIN_VALUE;
@@ -24,18 +27,24 @@ public final class CongestionState {
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
+        this(timers, () -> 0);
+    }
+
+    /** {@code lateness} is that of the router's links. */
+    CongestionState(Timers timers, LongSupplier lateness) {
+        this.lateness = lateness;
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.
     }
 
-    /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. */
+    /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. Nobody reports the queue for a processor, so it is taken from the lateness of links. */
     public long queueDelayMillis() {
-        return queueDelay;
+        return Math.max(queueDelay, Onion.HOPS * lateness.getAsLong() / 2);
     }
 
     /** Whether to stop hedging, and to retransmit less eagerly. */
     public boolean isCongested() {
-        return queueDelay > 0;
+        return queueDelayMillis() > 0;
     }
 
     /** A tunnel was lost, or a datagram went unanswered. */
@@ -86,6 +95,6 @@ public final class CongestionState {
 
     /** Whether congestion has been widespread in the last half minute or so. */
     public boolean wasCongested() {
-        return timers.now() < congestedAt + CONGESTION_MEMORY_MILLIS;
+        return timers.now() < congestedAt + CONGESTION_MEMORY_MILLIS || lateness.getAsLong() > 0;
     }
 }

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class MiddleHop extends Hop implements CellSender.Listener, RelayInstruments.Onward {
     /** Longer than the hops beyond can take, even if one of them is dialling a dead router. */
     private static final long ANSWER_WITHIN_MILLIS = 7_000;
+    /** It waits so many times the lateness of links longer, as a dial does. */
+    private static final int LATE_ROUND_TRIPS = 6;
 
     /** Notices need no credit and go ahead of cells, so those that we pass on may cost no more than the reservation. */
     private static final int NOTICES_PER_CELL = 16;
@@ -65,7 +67,8 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     void extend(byte[] build, BuildReply accepted, Answerer answerer) {
-        awaiting = new Awaiting(answerer, accepted, relay.timers().after(ANSWER_WITHIN_MILLIS, this::onFarGone));
+        long patience = ANSWER_WITHIN_MILLIS + LATE_ROUND_TRIPS * relay.latenessMillis();
+        awaiting = new Awaiting(answerer, accepted, relay.timers().after(patience, this::onFarGone));
         // Only keepalives can show that an inbound tunnel is broken. An outbound one shows it at its next cell.
         if (terms.inbound()) far.hold();
         else far.holdQuietly();

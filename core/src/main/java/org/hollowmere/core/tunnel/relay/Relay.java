@@ -268,6 +268,10 @@ public final class Relay {
         return CellPriority.relayed(timers(), rateClass, shedder::isShedding);
     }
 
+    long latenessMillis() {
+        return links.latenessMillis();
+    }
+
     boolean isShedding() {
         return shedder.isShedding();
     }

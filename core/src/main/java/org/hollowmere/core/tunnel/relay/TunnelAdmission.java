@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel.relay;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.ExpiringMap;
@@ -23,6 +24,10 @@ public final class TunnelAdmission {
     /** The most tunnels that it can owe others for its own builds. */
     private static final int MAX_OWED = 64;
 
+    private static final int MANY_LOST = 8;
+    /** Far shorter than a tunnel's life, so those that merely expire make no room. */
+    private static final long LOSS_MEMORY_MILLIS = 180_000;
+
     /** Each request that is read costs a key agreement. */
     private static final int REQUESTS_PER_SECOND = 200;
 
@@ -41,6 +46,8 @@ public final class TunnelAdmission {
     private final TokenBucket requests;
     private final ExpiringMap<Long, TokenBucket> requestsByNeighbour;
     private final ReservationPool admitted;
+    private final RateMeter mostTunnels = new RateMeter(LOSS_MEMORY_MILLIS);
+    private int tunnels;
     private long lagMillis;
     private int calmReportsAwaited;
     private int owed;
@@ -87,10 +94,18 @@ public final class TunnelAdmission {
     @Nullable
     BuildRefusal reserve(long neighbour, RateClass rateClass) {
         if (draining) return BuildRefusal.SHUTTING_DOWN;
-        if (isShortOfCpu() && (owed == 0 || rateClass != RateClass.CHAT)) return BuildRefusal.CPU;
+        if (isShortOfCpu() && ((owed == 0 && !hasLostTunnels()) || rateClass != RateClass.CHAT))
+            return BuildRefusal.CPU;
         if (owed > 0) owed--;
         if (uplinkIsFull.getAsBoolean()) return BuildRefusal.BANDWIDTH;
-        return admitted.reserve(neighbour, rateClass);
+        BuildRefusal refusal = admitted.reserve(neighbour, rateClass);
+        if (refusal == null) tunnels++;
+        return refusal;
+    }
+
+    /** After an outage, builds only replace what it had carried. Refused, they would go round relays that are as busy. */
+    private boolean hasLostTunnels() {
+        return tunnels + MANY_LOST <= mostTunnels.perSecond(timers.now());
     }
 
     /**
@@ -102,6 +117,7 @@ public final class TunnelAdmission {
     }
 
     void release(long neighbour, RateClass rateClass) {
+        mostTunnels.raiseTo(tunnels--, timers.now());
         admitted.release(neighbour, rateClass);
     }
 

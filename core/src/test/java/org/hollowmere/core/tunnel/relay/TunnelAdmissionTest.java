@@ -51,6 +51,18 @@ class TunnelAdmissionTest {
     }
 
     @Test
+    void shortOfCpuItStillReplacesMostOfWhatAnOutageTook() {
+        for (int i = 0; i < 100; i++) admission.reserve(i, RateClass.CHAT);
+        for (int i = 0; i < 40; i++) admission.release(i, RateClass.CHAT);
+        for (int i = 0; i < 3; i++) admission.reportLag(1_000);
+
+        int replaced = 0;
+        while (admission.reserve(replaced, RateClass.CHAT) == null) replaced++;
+
+        assertThat(replaced).isBetween(30, 40);
+    }
+
+    @Test
     void aRelayThatIsShortOfCpuRefusesUntilItHasBeenCalmForAWhile() {
         for (int second = 0; second < 2; second++) admission.reportLag(400);
         for (int second = 0; second < 60; second++) {

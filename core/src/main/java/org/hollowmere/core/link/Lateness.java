@@ -1,0 +1,57 @@
+package org.hollowmere.core.link;
+
+import com.carrotsearch.hppc.ObjectIntHashMap;
+import java.util.Arrays;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * Notices that most neighbours answer late, as when this machine or all of theirs are out of CPU. Timeouts must then
+ * stretch, or live relays seem dead, and replacing them keeps everybody late. It is like Lifeguard's local health
+ * multiplier, but counts only answers, so dead neighbours do not raise it. Each subnet has one vote.
+ */
+final class Lateness {
+    /** More than jitter, a modem's queue or a change of route usually adds to a round trip. */
+    private static final int BEGINS_AT_MILLIS = 350;
+
+    private static final int ENDS_AT_MILLIS = 120;
+    /** With this, a dead neighbour is still given up in 15 s, and a build is answered in 20. */
+    private static final int MAX_MILLIS = 2_000;
+
+    private static final long ROUND_MILLIS = 500;
+    private static final long FADES_IN_MILLIS = 8_000;
+    private static final int MIN_VOTES = 3;
+    private static final int MAX_VOTES = 64;
+
+    private final Timers timers;
+    private final ObjectIntHashMap<SubnetShare> votes = new ObjectIntHashMap<>();
+    private long countedAt;
+    private int lastMedian;
+    private int millis;
+
+    Lateness(Timers timers) {
+        this.timers = timers;
+        countedAt = timers.now();
+    }
+
+    /** By how much a typical round trip is too long, or 0 if that is too little to matter. */
+    int millis() {
+        return timers.now() < countedAt + FADES_IN_MILLIS ? millis : 0;
+    }
+
+    void onAnswer(SubnetShare from, int lateMillis) {
+        if (votes.size() < MAX_VOTES) votes.put(from, lateMillis);
+        long lasted = timers.now() - countedAt;
+        if (lasted < ROUND_MILLIS || votes.size() < MIN_VOTES) return;
+
+        int[] sorted = votes.values().toArray();
+        Arrays.sort(sorted);
+        int median = Math.min(sorted[(sorted.length - 1) / 2], MAX_MILLIS);
+        // One stall of our own line makes one round late.
+        int lasting = Math.min(median, lastMedian);
+        int next = (int) Math.max(lasting, millis - millis * lasted / FADES_IN_MILLIS);
+        millis = next < (millis() == 0 ? BEGINS_AT_MILLIS : ENDS_AT_MILLIS) ? 0 : next;
+        lastMedian = median;
+        countedAt = timers.now();
+        votes.clear();
+    }
+}
