@@ -159,6 +159,12 @@ public final class Client implements Closeable {
         return details == null ? null : details.replyTo();
     }
 
+    /** The invited reader who sent a message. Null unless our address is private, and they opened the stream. */
+    public @Nullable String reader(Event.Message message) {
+        EventDetails details = inbox.detailsOf(message);
+        return details == null ? null : details.reader();
+    }
+
     /** Whether earlier messages of its stream are missing, as when they have expired unread in our drop. */
     public boolean followsGap(Event.Message message) {
         EventDetails details = inbox.detailsOf(message);

@@ -9,6 +9,7 @@ record EventDetails(
         String as,
         @Nullable Instant until,
         @Nullable String replyTo,
+        @Nullable String reader,
         boolean gap) {
     static EventDetails of(Fields line) {
         return new EventDetails(
@@ -16,6 +17,7 @@ record EventDetails(
                 line.all().get("as") instanceof String as ? as : "acknowledged",
                 line.all().get("until") instanceof Long until ? Instant.ofEpochMilli(until) : null,
                 line.all().get("reply_to") instanceof String drop ? drop : null,
+                line.all().get("reader") instanceof String reader ? reader : null,
                 line.flag("gap"));
     }
 }

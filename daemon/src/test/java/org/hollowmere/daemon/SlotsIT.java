@@ -89,7 +89,7 @@ class SlotsIT {
             assertThat(reader.lookup(invitation).objects("leases")).isNotEmpty();
             Client.await(reader.request("ping", "address", invitation));
             Client.await(reader.send("s", invitation, new byte[1]));
-            Events.next(site, Event.Message.class);
+            assertThat(site.reader(Events.next(site, Event.Message.class))).isEqualTo("ada");
 
             Files.writeString(NETWORK.data(7).resolve("destinations/club.readers"), "damage");
             assertThat(Run.hollowmere("keys", "revoke", "club", "ada", "--data", NETWORK.data(7))

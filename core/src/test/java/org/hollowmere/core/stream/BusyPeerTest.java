@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,19 @@ class BusyPeerTest {
         assertThat(alice.lookups).isEqualTo(letters.size() + refused.size());
         assertThat(bob.streams().count()).isEqualTo(letters.size() - refused.size());
         assertThat(world.sentBy(alice, 3_000)).isEmpty();
+    }
+
+    @Test
+    void soAreThoseThatTheOnlySlotOnlineBars() {
+        bob.slot = Slot.of(3);
+        bob.publishShare(PreKey.FULL_SHARE / 4);
+        List<Letter> letters = firstContacts(40);
+        world.run(10_000);
+        assertThat(letters)
+                .anyMatch(letter -> letter.delivered)
+                .filteredOn(letter -> !letter.delivered)
+                .isNotEmpty()
+                .allMatch(letter -> letter.reason == Reason.PEER_FULL && letter.outcome == Outcome.NOT_DELIVERED);
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.garlic.PreKeys;
+import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.connection.Streams;
 import org.hollowmere.core.stream.memory.StreamMemory;
 import org.hollowmere.core.time.NetworkTime;
@@ -30,6 +31,7 @@ final class FakeDestination implements NetworkTime, Resolver {
     boolean synchronised = true;
     boolean mute;
     boolean published = true;
+    Slot slot = Slot.SOLE;
     /** Its versions are then times, as a real publisher's are, so that peers can see that it has just started. */
     boolean statesItsStart;
 
@@ -204,7 +206,7 @@ final class FakeDestination implements NetworkTime, Resolver {
         var leases = tunnels().ins.stream().map(Tunnel.Inbound::lease).toList();
         PreKey key = life().keys.current();
         key = new PreKey(key.agreementPublic(), key.kemPublic(), key.effort(), Math.min(share, key.share()));
-        publications.put(world.now(), new LeaseSet(version, life().incarnation, startedAt, key, leases));
+        publications.put(world.now(), new LeaseSet(version, life().incarnation, startedAt, key, leases, slot));
     }
 
     private Life life() {

@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
@@ -53,6 +54,10 @@ final class Converters {
     }
 
     static Address address(String text) {
+        if (SiteInvitation.isMeant(text)) {
+            throw new TypeConversionException(
+                    "that is an invitation, which is a secret. Give the address, and the invitation's file with --invitation.");
+        }
         if (DropAddress.resembles(text)) throw new TypeConversionException(DropAddress.ONLY_FOR_MAIL);
         try {
             return Address.parse(Pasted.token(text));
@@ -66,7 +71,7 @@ final class Converters {
         @Override
         public String convert(String text) {
             try {
-                return DropAddress.resembles(text)
+                return DropAddress.resembles(text) && !SiteInvitation.isMeant(text)
                         ? DropAddress.parse(text).revealText()
                         : address(text).revealText();
             } catch (Malformed e) {
