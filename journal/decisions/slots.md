@@ -53,6 +53,17 @@ The same load in virtual time showed nothing, since the cost was processor time.
 
 Those 150 seeds then passed, with no restart over 25 s.
 
+## Where it stands
+
+Real processes as above, on loopback, one run each. The times are those of all streams that were opened after the fault, in seconds. None failed, and the socket's runs handed no message over twice.
+
+| fault | standing load | new streams | median | slowest |
+| --- | --- | --- | --- | --- |
+| pause | 1,500 short messages a second on 300 streams | 2,250 | 0.02 | 1.06 |
+| kill | 4,000 on 2,000 | 1,000 | 0.13 | 3.42; 7.34 before two streams tried for all |
+| pause | 300 of 16 kB on 300 | 1,000 | 0.04 | 1.68 |
+| kill | 100 connections that echo 16 kB a second | 480 by SOCKS; 480 by SAM | 0.02 | 2.52; 1.25 |
+
 ## What it costs
 
 Simulated, `sim scenarios/slots.json --routers 200 --set floodfill_share=0.3`, with the first version: first contacts to the address took 1.44 s at the median and 2.95 at p99, against 1.11 and 1.69 to other addresses.
