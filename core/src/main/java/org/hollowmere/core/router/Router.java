@@ -27,6 +27,15 @@ public interface Router {
                 : new AssembledRouter(setup, now, wallClock);
     }
 
+    /** A router's {@link #savedWitnesses}, and those that still count of what another has saved, if that can be read. */
+    static byte[] mergeWitnesses(byte[] own, byte[] others) {
+        try {
+            return Witnesses.merge(own, others);
+        } catch (Malformed _) {
+            return own;
+        }
+    }
+
     /** Starts a turn. {@code now} is monotonic milliseconds from any origin, {@code wallClock} Unix milliseconds. */
     void advance(long now, long wallClock);
 

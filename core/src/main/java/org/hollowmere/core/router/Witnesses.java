@@ -1,5 +1,7 @@
 package org.hollowmere.core.router;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -78,12 +80,33 @@ final class Witnesses {
     }
 
     void restore(byte[] saved, long wallClock) throws Malformed {
-        for (var in = new WireReader(saved); in.remaining() > 0; ) {
-            Endpoint witness = Endpoint.read(in);
+        read(saved).forEach((witness, seenAt) -> {
             // A checkpoint's times may lie ahead, and the clock may have been set back.
-            long at = timers.now() - Math.max(0, wallClock - in.i64());
+            long at = timers.now() - Math.max(0, wallClock - seenAt);
             if (!latest.has(witness)) latest.put(witness, new Sighting(witness, at, at));
-        }
+        });
+    }
+
+    /** The newest time in {@code own} stands for the present. */
+    static byte[] merge(byte[] own, byte[] others) throws Malformed {
+        Map<Endpoint, Long> times = read(own);
+        if (times.isEmpty()) return others;
+        long now = Collections.max(times.values());
+        read(others).forEach((witness, seenAt) -> {
+            if (seenAt > now - AHEAD_MILLIS - REMEMBER_MILLIS)
+                times.merge(witness, Math.min(seenAt, now + AHEAD_MILLIS), Math::max);
+        });
+        var out = new WireWriter();
+        times.entrySet().stream()
+                .limit(MAX_REMEMBERED)
+                .forEach(each -> each.getKey().write(out).i64(each.getValue()));
+        return out.toBytes();
+    }
+
+    private static Map<Endpoint, Long> read(byte[] saved) throws Malformed {
+        var times = new LinkedHashMap<Endpoint, Long>();
+        for (var in = new WireReader(saved); in.remaining() > 0; ) times.putIfAbsent(Endpoint.read(in), in.i64());
+        return times;
     }
 
     private byte[] write(ToLongFunction<Sighting> time, long wallClock) {

@@ -37,7 +37,8 @@ public interface WitnessStore {
             }
 
             @Override
-            public void save(byte[] witnesses) {
+            public void save(byte[] own) {
+                byte[] witnesses = Router.mergeWitnesses(own, load()); // Another program may be running.
                 boolean kept = key.isPresent() && key.get().write(witnesses, lifetime);
                 refused = kept ? Optional.empty() : Optional.of(witnesses);
             }
