@@ -16,7 +16,7 @@ import org.hollowmere.core.time.Timers;
  */
 public final class CongestionWindow {
     /** A round trip crosses several queues, of which a report tells only one. */
-    private static final int QUEUES_FOR_EACH_REPORT = 3;
+    private static final double QUEUES_FOR_EACH_REPORT = 1.5;
 
     /** A sender with little in flight hears of a lasting queue only about this often, or in so many round trips. */
     private static final long QUIET_AFTER_MILLIS = 4_000;
@@ -50,7 +50,8 @@ public final class CongestionWindow {
     /**
      * How a kind of window behaves.
      *
-     * @param allowance the bytes that it may keep in a queue of one second. In one half as long it may keep four times as many
+     * @param allowance the bytes that it may keep in a queue of one second. In one half as long it may keep four times as many.
+     *     A negative one is given up at any queue, which costs a wide window nothing and a narrow one all
      * @param recoveryMillis the time in which it doubles without being used or reported, up to its first size
      * @param leastPerSecond the bytes that may be sent whatever is reported
      * @param longestPauseMillis something may be sent this often, however much the last was
@@ -90,9 +91,9 @@ public final class CongestionWindow {
             roundTrip.add((float) Math.min(timers.now() - sentAt, patienceMillis.getAsLong()));
             measuredAt = timers.now();
             recover();
-            if (2 * inFlight >= size)
-                size += Math.min(bytes, size)
-                        * (timers.now() >= quietAt || size < allowance ? 1 : isPaced() ? GROWTH / 2 : GROWTH);
+            // A queue that is longer than the whole round trip has gone, or never was.
+            boolean doubles = timers.now() >= quietAt || size < allowance || roundTripMillis() < lastReportedMillis;
+            if (2 * inFlight >= size) size += Math.min(bytes, size) * (doubles ? 1 : isPaced() ? GROWTH / 2 : GROWTH);
             release();
         }
 
@@ -112,12 +113,15 @@ public final class CongestionWindow {
     private double size;
     private long inFlight;
     private double allowance;
+    private long lastReportedMillis;
     private boolean awaited;
 
     /** What was in use at this round trip's first report. Later ones start from it too, so that they do not add up. */
     private double beforeReports;
 
     private long roundEndsAt = Long.MIN_VALUE;
+    private long reducedAt;
+    private boolean isHeldDown;
     private long quietAt = Long.MIN_VALUE;
     private long recoveredAt;
     private long measuredAt = Long.MIN_VALUE;
@@ -167,19 +171,21 @@ public final class CongestionWindow {
     public void onQueue(long reportedMillis, long tunnelMillis) {
         if (terms.wide && reportedMillis <= WIDE_BURST_MILLIS) return;
         expire();
+        lastReportedMillis = reportedMillis;
         // A tunnel that was built among queues has never been timed without them.
         long idle = Math.min(tunnelMillis, USUAL_ROUND_TRIP_MILLIS / 2);
-        if (measuredAt < timers.now() - QUIET_AFTER_MILLIS) roundTrip.start((float) (2 * idle + reportedMillis), 0);
+        if (measuredAt < timers.now() - QUIET_AFTER_MILLIS)
+            roundTrip.start((float) (2 * idle + Math.min(reportedMillis, USUAL_ROUND_TRIP_MILLIS)), 0);
         Flight oldest = oldestFirst.peek();
         double away = Math.max(roundTripMillis(), oldest == null ? 0 : (double) (timers.now() - oldest.sentAt));
         double queuing = Math.max(CoDel.TARGET_MILLIS, away - idle);
         double seconds =
                 Math.clamp(QUEUES_FOR_EACH_REPORT * (double) reportedMillis, CoDel.TARGET_MILLIS, queuing) / 1000;
-        allowance = terms.allowance / (seconds * seconds);
         // A small one that is unused loses only a part, or rare reports would keep a long message waiting for ever.
         boolean resting = size < terms.firstSize / 8.0
                 && sentAt < timers.now() - 2 * QUIET_AFTER_MILLIS
                 && timers.now() >= quietAt;
+        allowance = terms.allowance > 0 ? terms.allowance / (seconds * seconds) : resting ? 0 : terms.allowance;
         shrinkTo(inUse(resting ? size : ALLOWANCES_BEFORE_A_REPORT * terms.allowance)
                         * Math.max(0, 1 - Math.min((double) reportedMillis, queuing) / away)
                 + allowance);
@@ -190,13 +196,20 @@ public final class CongestionWindow {
         other.recover();
         if (other.size >= Math.min(size, terms.firstSize)) return;
         size = other.size;
+        reducedAt = other.reducedAt;
+        isHeldDown = other.isHeldDown;
         roundTrip.start((float) other.roundTripMillis(), 0);
         recoveredAt = Math.max(recoveredAt, other.recoveredAt);
+    }
+
+    public void carryAtLeast(double bytesPerSecond) {
+        size = Math.max(size, bytesPerSecond * roundTripMillis() / 1000);
     }
 
     /** A gateway had no room for a datagram. A paced sender that is also getting some through is only just too fast. */
     public void onDropped() {
         allowance = 0;
+        lastReportedMillis = 0;
         boolean nearlyRight = isPaced() && timers.now() < measuredAt + (long) roundTripMillis();
         shrinkTo(nearlyRight ? inUse(size) * SLIGHT_DECREASE : inUse(LEAST_BEFORE_A_DROP) * DECREASE);
     }
@@ -212,6 +225,11 @@ public final class CongestionWindow {
     public boolean isReduced() {
         recover();
         return size < terms.firstSize;
+    }
+
+    /** Whether reports have gone on for longer than a round trip. After one burst of them, use soon opens it again. */
+    public boolean isHeldDown() {
+        return isHeldDown && isReduced();
     }
 
     /** What it would carry if it were always full. */
@@ -252,6 +270,8 @@ public final class CongestionWindow {
 
     /** It stays as it is if it is smaller, and never goes below what is reserved. */
     public void shrinkTo(double bytes) {
+        if (!isReduced()) reducedAt = timers.now();
+        isHeldDown = timers.now() - reducedAt >= USUAL_ROUND_TRIP_MILLIS;
         size = Math.min(size, Math.max(bytes, terms.leastPerSecond * roundTripMillis() / 1000));
         quietAt = timers.now()
                 + (long) Math.clamp(

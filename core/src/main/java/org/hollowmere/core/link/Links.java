@@ -289,6 +289,11 @@ public final class Links {
         return context.uplink().busyMillis();
     }
 
+    /** The standing queue of expedited frames, if they are more than one transfer's tunnels can have waiting; or else 0. */
+    public long contentionMillis() {
+        return context.uplink().contentionMillis();
+    }
+
     /** Until {@code time}, the router's own tunnels get most of a saturated uplink. Used while the relay sheds load. */
     public void favourOwnTunnelsUntil(long time) {
         context.uplink().favourOwnUntil(time);

@@ -78,6 +78,21 @@ class PacingTest {
     }
 
     @Test
+    void onlyAStandingQueueOfManyExpeditedFramesIsContention() {
+        Node a = network.add(300);
+        Link link = a.connect(b);
+        Node.send(link, 0, 100, BEST_EFFORT);
+        network.run(500);
+        Node.send(link, 100, 8, EXPEDITED);
+        network.run(1);
+        assertThat(a.links.contentionMillis()).isZero();
+
+        for (int i = 0; i < 4; i++) Node.send(a.connect(network.add()), 0, 30, EXPEDITED);
+        network.run(200);
+        assertThat(a.links.contentionMillis()).isPositive();
+    }
+
+    @Test
     void onePauseIsNotMadeUpFor() {
         Node a = network.add(1_000);
         Node.send(a.connect(b), 0, 2_000, EXPEDITED);

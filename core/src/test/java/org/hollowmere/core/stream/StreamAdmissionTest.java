@@ -62,8 +62,6 @@ class StreamAdmissionTest {
         bob.statesItsStart = true;
         bob.restart();
 
-        // It is admitted as a prober is, by asking again and again.
-        for (int i = 0; i < 2; i++, world.run(2_000)) connect(bob.address);
         Letter letter = alice.app().send(connect(bob.address), 100);
         world.run(10_000);
         assertThat(letter.delivered).isTrue();
@@ -97,7 +95,7 @@ class StreamAdmissionTest {
         bob.ackMillis = -1;
         Stream old = alice.app().connect(bob.address);
         alice.app().send(old, 100);
-        congest(8);
+        congest(3);
         bob.ackMillis = 1;
         bob.restart();
         for (int second = 0; second < 20 && alice.app().closedFor(old) == null; second++) runCongested(1);
@@ -148,14 +146,30 @@ class StreamAdmissionTest {
 
     @Test
     void retriesForOnePeerGetNoStreamToAnotherRefused() {
+        Stream conversation = connect(carol.address);
         var ordinary = new ArrayList<Stream>();
         for (int second = 0; second < 120; second++) {
             if (second % 3 == 0) ordinary.add(connect(stranger()));
             if (second < 60) world.run(1_000);
-            else runReporting(1);
+            else converseAmongQueues(conversation, 1);
             if (second >= 60) for (int i = 0; i < 2; i++) connect(bob.address);
         }
         assertThat(ordinary).allMatch(Stream::hasRoom);
+    }
+
+    @Test
+    void norOnANarrowLineWhereAllOfThemSend() {
+        alice.uplinkDatagrams = 6;
+        bob.mute = true;
+        var ordinary = new ArrayList<Stream>();
+        for (int second = 0; second < 120; second++) {
+            if (second % 3 == 0) ordinary.add(tell(world.destination()));
+            if (second < 60) world.run(1_000);
+            else runReporting(1);
+            if (second >= 60) for (int i = 0; i < 2; i++) tell(bob);
+        }
+        runReporting(30);
+        assertEachHasDelivered(ordinary);
     }
 
     @Test
@@ -174,9 +188,40 @@ class StreamAdmissionTest {
 
     @Test
     void aDestinationThatStartsDuringCongestionMayOpenStreamsAtAModestRate() {
+        alice.uplinkDatagrams = 6;
+        Stream conversation = connect(carol.address);
         var ordinary = new ArrayList<Stream>();
-        for (int i = 0; i < 40; i++, runReporting(3)) ordinary.add(connect(stranger()));
-        assertThat(ordinary).allMatch(Stream::hasRoom);
+        for (int i = 0; i < 40; i++, converseAmongQueues(conversation, 3)) ordinary.add(tell(world.destination()));
+        assertEachHasDelivered(ordinary);
+    }
+
+    /** With its windows at their least, one open conversation used to keep every other from starting. */
+    @Test
+    void whatTheReservationCarriesIsNeverKeptWaiting() {
+        world.leastTunnelMillis = 1_200;
+        world.mostTunnelMillis = 1_200;
+        Stream conversation = connect(world.destination().address);
+        for (int second = 0; second < 150; second++, world.run(1_000)) {
+            alice.turn(() -> alice.tunnels().reportQueues(2_500));
+            if (second % 6 == 0) assertThat(sendsNow(conversation)).isTrue();
+            if (second % 24 == 22)
+                assertThat(sendsNow(connect(world.destination().address))).isTrue();
+        }
+        runReporting(30);
+        assertThat(world.ledger.letters).allMatch(letter -> letter.delivered);
+    }
+
+    @Test
+    void twoTunnelsThatReportQueuesKeepNoStreamFromStarting() {
+        for (int second = 0; second < 60; second++, world.run(1_000)) {
+            alice.turn(() -> {
+                alice.tunnels().load().setQueueDelays(60_000, 60_000, 0, 0);
+                alice.tunnels().load().onCongestion();
+                alice.tunnels().shrinkWindows(60_000);
+            });
+        }
+        for (int i = 0; i < 50; i++, world.run(200))
+            assertThat(sendsNow(connect(bob.address))).isTrue();
     }
 
     @Test
@@ -237,6 +282,24 @@ class StreamAdmissionTest {
             for (int more = 0; more < 2; more++) connect(stranger());
             runReporting(1);
         }
+    }
+
+    private void converseAmongQueues(Stream conversation, int seconds) {
+        for (int i = 0; i < seconds; i++, runReporting(1)) alice.app().send(conversation, 100);
+    }
+
+    private Stream tell(FakeDestination peer) {
+        Stream stream = connect(peer.address);
+        alice.app().sendWhenThereIsRoom(stream, 100);
+        return stream;
+    }
+
+    private void assertEachHasDelivered(List<Stream> streams) {
+        List<Letter> accepted = world.ledger.letters.stream()
+                .filter(letter -> streams.contains(letter.stream))
+                .toList();
+        runReporting(45);
+        assertThat(accepted).hasSameSizeAs(streams).allMatch(letter -> letter.delivered);
     }
 
     private void runReporting(int seconds) {

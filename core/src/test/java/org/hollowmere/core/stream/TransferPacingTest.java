@@ -27,7 +27,7 @@ class TransferPacingTest {
 
     @Test
     void aBacklogForOnePeerDoesNotStarveALongMessageToAnother() {
-        acceptBeforeAReport(1, 1_000_000);
+        alice.app().send(alice.app().connect(bob.address), 1_000_000);
         world.run(600);
         Letter letter = alice.app().send(alice.app().connect(world.destination().address), 20_000);
         for (int second = 0; second < 45; second++) {
@@ -66,7 +66,7 @@ class TransferPacingTest {
 
     @Test
     void peersThatHaveStoppedReadingKeepNoLongMessageFromAnother() {
-        world.run(60_000);
+        world.run(30_000);
         for (int i = 0; i < 3; i++) {
             FakeDestination deaf = world.destination();
             deaf.mute = true;
@@ -86,26 +86,63 @@ class TransferPacingTest {
 
     @Test
     void aMessageThatWasAcceptedBeforeTheCongestionLastedDoesNotTimeOut() {
-        Letter letter = acceptBeforeAReport(1, 200_000);
+        Letter letter = alice.app().send(alice.app().connect(bob.address), 200_000);
         reportEvery(1_000, Stream.OUTCOME_WITHIN_MILLIS);
         assertThat(letter.delivered).isTrue();
     }
 
     @Test
     void aBacklogOfThemYieldsAtOnceButABurstOfShortMessagesDoesNot() {
-        acceptBeforeAReport(4, 32_768);
+        for (int i = 0; i < 4; i++) alice.app().send(alice.app().connect(bob.address), 32_768);
         Stream chat = alice.app().connect(world.destination().address);
         for (int i = 0; i < 30; i++) alice.app().send(chat, 600);
         world.run(3_500);
         assertThat(world.ledger.letters).allMatch(letter -> letter.delivered == (letter.size == 600));
     }
 
-    /** Lets the first report pass, so that they are accepted. The next comes before any of them is sent. */
-    private Letter acceptBeforeAReport(int messages, int size) {
+    @Test
+    void amongLastingQueuesANewcomersPageWaitsAndOneOfAnOlderDestinationDoesNot() {
+        reportEvery(1_000, 2_000);
+        Stream first = alice.app().connect(bob.address);
+        assertThat(first.hasRoomFor(32_768)).isFalse();
+        alice.turn(first::close);
+
+        reportEvery(1_000, 31_000);
+        Letter letter = alice.app().send(alice.app().connect(bob.address), 32_768);
+        reportEvery(1_000, 6_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    /** As a mailbox writes to its three hosts. Such a burst used to wait until the reports had ended. */
+    @Test
+    void aBurstOfLongMessagesAmongManyShortOnesDoesNotStall() {
+        Stream calls = alice.app().connect(bob.address);
+        for (int second = 0; second < 60; second++) {
+            for (int i = 0; i < 15; i++) alice.app().sendWhenThereIsRoom(calls, 200);
+            for (int i = 0; i < 3 && second == 45; i++)
+                alice.app().sendWhenThereIsRoom(alice.app().connect(world.destination().address), 40_000);
+            reportEvery(1_000, 1_000);
+        }
+        assertThat(world.ledger.letters)
+                .filteredOn(letter -> letter.size == 40_000 && letter.delivered)
+                .hasSize(3);
+    }
+
+    @Test
+    void longMessagesWaitWhileOthersQueueForTheRoutersLineThoughNoTunnelReportsIt() {
         world.run(60_000);
-        for (int i = 0; i < messages; i++) alice.app().send(alice.app().connect(bob.address), size);
-        report();
-        return world.ledger.letters.getLast();
+        Stream stream = alice.app().connect(bob.address);
+        alice.tunnels().uplinkContentionMillis = 100;
+        Letter accepted = alice.app().send(stream, 100_000);
+        world.run(Stream.OUTCOME_WITHIN_MILLIS);
+        assertThat(accepted.delivered).isTrue();
+
+        alice.turn(() -> assertThat(stream.hasRoomFor(100_000)).isFalse());
+        assertThat(stream.hasRoomFor(600)).isTrue();
+
+        alice.tunnels().uplinkContentionMillis = 0;
+        world.run(25_000);
+        alice.turn(() -> assertThat(stream.hasRoomFor(100_000)).isTrue());
     }
 
     private void reportEvery(long millis, long forMillis) {

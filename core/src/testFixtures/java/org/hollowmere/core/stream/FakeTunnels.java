@@ -38,6 +38,7 @@ final class FakeTunnels implements Tunnels {
     final List<Out> outs = new ArrayList<>();
     final List<In> ins = new ArrayList<>();
     final List<RouterId> takenForGuards = new ArrayList<>();
+    long uplinkContentionMillis;
 
     private final FakeNetwork world;
     private final FakeDestination destination;
@@ -255,6 +256,11 @@ final class FakeTunnels implements Tunnels {
     }
 
     @Override
+    public long uplinkContentionMillis() {
+        return uplinkContentionMillis;
+    }
+
+    @Override
     public boolean isInboundCongested() {
         return false;
     }
@@ -287,9 +293,12 @@ final class FakeTunnels implements Tunnels {
     void reportQueues(long millis) {
         load.setQueueDelays(millis, millis, millis, millis);
         load.onCongestion();
-        if (millis > 0)
-            for (Out out : outs)
-                for (Lane lane : Lane.values()) out.window(lane).onQueue(millis, out.roundTripMillis());
+        if (millis > 0) shrinkWindows(millis);
+    }
+
+    /** Both outbound tunnels report this queue. */
+    void shrinkWindows(long millis) {
+        for (Out out : outs) for (Lane lane : Lane.values()) out.window(lane).onQueue(millis, out.roundTripMillis());
     }
 
     void addInbound(int count) {

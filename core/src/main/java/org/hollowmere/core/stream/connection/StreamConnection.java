@@ -507,7 +507,7 @@ final class StreamConnection
         long acknowledged = sendBuffer.bytesAcknowledged();
         sender.onCloves(counter, cloves, fate);
         if (after > before || sendBuffer.bytesAcknowledged() > acknowledged)
-            context.admission().onArrived();
+            context.admission().onArrived(peer);
         if (after > before) sender.onDelivered();
         if (!ended && (after > before || fate == Fate.NEW)) place.onUsed();
         if (cloves.renewal() != null) onRenewal(sender, cloves.renewal());

@@ -10,10 +10,12 @@ import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.stream.Bottleneck;
+import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.client.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +52,15 @@ public final class Admission {
     /** So much in one stream's queue, or in {@linkplain #isPage pages} over {@link #TRANSFER_SPAN_MILLIS}, is no conversation. */
     private static final int TRANSFER_BYTES = 64 << 10;
 
-    private static final long TRANSFER_SPAN_MILLIS = 30_000;
+    static final long TRANSFER_SPAN_MILLIS = 30_000;
 
     /** Half of the time within which a message must have an outcome. */
     private static final long REFUSE_AFTER_MILLIS = 30_000;
 
     private static final long REVIEW_MILLIS = 100;
+
+    /** A review visits every stream that waits, so among thousands they come more rarely. */
+    private static final int REVIEWED_PER_MILLI = 25;
 
     /** One stream's dealings with admission. */
     public final class Account {
@@ -92,21 +97,27 @@ public final class Admission {
             }
             scheduler.onHeldBack(obstacle);
             askedAgain = true;
-            // What it cannot have counts too, or all that a crowd does get would pass for conversations.
-            if (isTransfer && isPage(messageBytes)) {
-                pages.raiseTo(1.5 * TRANSFER_BYTES * 1000 / TRANSFER_SPAN_MILLIS, timers.now());
-            }
             if (!isTransfer) waitingSince = Math.min(waitingSince, timers.now());
             waiting.add(this);
-            review.noLaterThan(timers.now() + REVIEW_MILLIS);
+            review.noLaterThan(timers.now() + Math.max(REVIEW_MILLIS, waiting.size() / REVIEWED_PER_MILLI));
             return false;
         }
 
         public void onAccepted(int messageBytes) {
+            if (equals(nextTransfer)) nextTransferUntil = Long.MIN_VALUE;
             if (isPage(messageBytes)) pages.add(messageBytes, timers.now());
-            if (!started) hadTurn = starvation.onStarted(peer);
-            if (!started && !hadTurn) startedAt = timers.now();
+            boolean isShort = messageBytes <= SendScheduler.QUANTUM;
+            if (isShort) scheduler.onShortMessage(messageBytes);
+            int datagrams = Fragment.count(1 + messageBytes + (started ? 0 : OPENING_BYTES));
+            if (!started) start(isShort && isReservationFree());
+            if (scheduler.isCongested()) datagramsAmongQueues.add(datagrams, timers.now());
+        }
+
+        private void start(boolean withinReservation) {
             started = true;
+            hadTurn = starvation.onStarted(peer);
+            if (!hadTurn) startedAt = timers.now();
+            hadTurn |= withinReservation;
         }
 
         /** No more messages will follow. */
@@ -115,7 +126,7 @@ public final class Admission {
             if (equals(talking.get(peer))) talking.remove(peer);
         }
 
-        /** Whether it began in a turn that the {@link StarvationGuard} gave its peer. */
+        /** Whether it began in a turn that the {@link StarvationGuard} gave its peer, or within the reservation. */
         public boolean hadTurn() {
             return hadTurn;
         }
@@ -146,6 +157,7 @@ public final class Admission {
         public void close() {
             update(0, 0, new Backlog.Part(0, 0, 0));
             waiting.remove(this);
+            if (equals(nextTransfer)) nextTransfer = null;
             onLastMessage();
         }
 
@@ -157,6 +169,7 @@ public final class Admission {
             if (!fits(forPeer, toPeer, AHEAD_MILLIS) || !fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)) {
                 return Bottleneck.PEER;
             }
+            if (beyondATurn == 0 && isReservationFree()) return null;
             return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
         }
 
@@ -183,6 +196,7 @@ public final class Admission {
         /** A new stream is the start of a conversation, and those that are going on come first (call admission control). */
         private boolean mayStart(double bytesPerSecond) {
             if (isSilent() && timers.now() < startedAt + PAUSE_MILLIS) return false;
+            if (starvation.isUnanswered(peer) && conversations.inTransitTo(peer) > 0) return false;
             int others = talking.size() - (talking.has(peer) ? 1 : 0);
             return others * CONVERSATION_PER_SECOND < bytesPerSecond;
         }
@@ -193,10 +207,14 @@ public final class Admission {
             if (!fits(unsent, toPeer, AHEAD_MILLIS)
                     || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
             double rate = scheduler.bytesPerSecond(Lane.TRANSFERS);
-            return fits(unsent, rate, AHEAD_MILLIS)
-                            && fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, rate)
-                    ? null
-                    : scheduler.ownBottleneck();
+            boolean isOthersTurn = timers.now() < nextTransferUntil && !equals(nextTransfer);
+            if (isOthersTurn || !fits(unsent, rate, AHEAD_MILLIS)) return scheduler.ownBottleneck();
+            if (fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, rate)) return null;
+            if (unsent == 0 && fitsBefore(deadline, 0, messageBytes, rate)) {
+                nextTransfer = this;
+                nextTransferUntil = timers.now() + AHEAD_MILLIS / 2;
+            }
+            return scheduler.ownBottleneck();
         }
 
         /** What is queued counts twice. That keeps a full queue far from its deadline, and leaves a lone message all of its time. */
@@ -217,9 +235,17 @@ public final class Admission {
     private final ExpiringMap<Address, Account> talking;
 
     private final RateMeter pages = new RateMeter(TRANSFER_SPAN_MILLIS);
+    private final RateMeter datagramsAmongQueues = new RateMeter(PAUSE_MILLIS);
     private final LinkedHashSet<Account> waiting = new LinkedHashSet<>(2);
 
+    /** It would fit an empty queue, so the others let that drain. Or shorter ones could keep it waiting for ever. */
+    private @Nullable Account nextTransfer;
+
+    private long nextTransferUntil = Long.MIN_VALUE;
     private long startedAt = Long.MIN_VALUE;
+
+    /** When a page last counted as a transfer. A new destination has yet to show that it sends only a few. */
+    private long manyPagesAt;
 
     /** When something last arrived, or nothing had to. */
     private long arrivedAt;
@@ -227,6 +253,7 @@ public final class Admission {
     public Admission(Timers timers, SendScheduler scheduler) {
         this.timers = timers;
         this.scheduler = scheduler;
+        this.manyPagesAt = timers.now();
         this.starvation = new StarvationGuard(timers);
         this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
@@ -245,7 +272,8 @@ public final class Admission {
     }
 
     /** A peer has acknowledged a fragment. */
-    public void onArrived() {
+    public void onArrived(Address peer) {
+        starvation.onAnswered(peer);
         arrivedAt = timers.now();
     }
 
@@ -256,6 +284,13 @@ public final class Admission {
     /** How many streams have a message that waits for admission. */
     public int waiting() {
         return waiting.size();
+    }
+
+    /** Relays carry what they have reserved, whatever they report. One tunnel's is for messages, and the other's for all else. */
+    private boolean isReservationFree() {
+        return datagramsAmongQueues.perSecond(timers.now()) < RateClass.CHAT.cellsPerSecond
+                && scheduler.isCongested()
+                && !isSilent();
     }
 
     /** Whether nothing gets through the queues, so that there is no rate to measure. One or two peers may be dead. */
@@ -269,8 +304,22 @@ public final class Admission {
 
     /** For a message on a stream that has so much to send, if {@code moreBytes} were accepted. */
     private Lane laneOf(int messageBytes, int unsentBytes, int moreBytes) {
-        boolean amongMany = isPage(messageBytes) && pages.recentTotal(timers.now()) + moreBytes > TRANSFER_BYTES;
-        return amongMany || Math.max(messageBytes, unsentBytes) > TRANSFER_BYTES ? Lane.TRANSFERS : Lane.CONVERSATIONS;
+        if (Math.max(messageBytes, unsentBytes) > TRANSFER_BYTES) return Lane.TRANSFERS;
+        if (!isPage(messageBytes) || !isAmongManyPages(moreBytes)) return Lane.CONVERSATIONS;
+        manyPagesAt = timers.now();
+        return Lane.TRANSFERS;
+    }
+
+    /**
+     * A conversation may have as many bytes in pages as in short messages, and a few pages more. Not while others are being held
+     * back, or a crowd would send most of its bytes as those few.
+     */
+    private boolean isAmongManyPages(int moreBytes) {
+        double excess = pages.recentTotal(timers.now()) + moreBytes - scheduler.recentShortBytes();
+        if (excess <= 0) return false;
+        return excess > TRANSFER_BYTES
+                || (timers.now() < manyPagesAt + TRANSFER_SPAN_MILLIS
+                        && Double.isFinite(scheduler.bytesPerSecond(Lane.TRANSFERS)));
     }
 
     /** Whether it is longer than a turn, and yet a conversation unless there are many like it. */

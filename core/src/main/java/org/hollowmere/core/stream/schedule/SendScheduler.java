@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.CoDel;
+import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.flow.FairQueue;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.schedule.Sender.Progress;
 import org.hollowmere.core.time.ExpiringMap;
@@ -62,6 +65,7 @@ public final class SendScheduler {
     private final FairQueue.Flow<Traffic> answerClass = new FairQueue.Flow<>(Traffic.ANSWERS);
     private final FairQueue.Flow<Traffic> conversationClass = new FairQueue.Flow<>(Traffic.CONVERSATIONS);
     private final FairQueue.Flow<Traffic> transferClass = new FairQueue.Flow<>(Traffic.TRANSFERS);
+    private final RateMeter shortMessages = new RateMeter(Admission.TRANSFER_SPAN_MILLIS);
     private int bytesInTurn;
     private long answeringSince;
     private boolean scheduled;
@@ -134,10 +138,28 @@ public final class SendScheduler {
 
     /** What the windows of a lane carry. A destination that has no tunnel is about to get some, and is limited only where there were queues. */
     private double allowedPerSecond(Lane lane) {
+        if (lane == Lane.TRANSFERS) weighTransfers();
         double sum = 0;
-        for (Tunnel.Outbound tunnel : env.tunnels().outbound())
-            sum += tunnel.window(lane).bytesPerSecond();
+        for (Tunnel.Outbound tunnel : env.tunnels().outbound()) {
+            CongestionWindow window = tunnel.window(lane);
+            sum += window.isHeldDown() ? window.bytesPerSecond() : Double.POSITIVE_INFINITY;
+        }
         return sum == 0 && !env.load().wasCongested() ? Double.POSITIVE_INFINITY : sum;
+    }
+
+    /**
+     * Transfers give way to a queue that others have on our line: it serves tunnels in turn, so one that carries little meets no
+     * queue, even when a crowd of such fills it. But they may always go as fast as the destination's short messages lately
+     * did. Those cause reports too, which would keep an idle window shut for ever.
+     */
+    private void weighTransfers() {
+        long queueMillis = env.tunnels().uplinkContentionMillis();
+        List<Tunnel.Outbound> tunnels = env.tunnels().outbound();
+        for (Tunnel.Outbound tunnel : tunnels) {
+            CongestionWindow window = tunnel.window(Lane.TRANSFERS);
+            if (queueMillis >= CoDel.TARGET_MILLIS) window.onQueue(queueMillis, tunnel.roundTripMillis());
+            window.carryAtLeast(shortMessages.perSecond(env.now()) / tunnels.size());
+        }
     }
 
     /** What the lane has sent while it had a queue. Two of the smallest tunnels reserve a datagram a second. */
@@ -158,6 +180,18 @@ public final class SendScheduler {
     boolean areQueuesReported() {
         return env.load().wasCongested()
                 || env.tunnels().outbound().stream().anyMatch(tunnel -> tunnel.queueDelayMillis() > 0);
+    }
+
+    void onShortMessage(int bytes) {
+        shortMessages.add(Math.max(bytes, CellFormat.MAX_DATAGRAM), env.now());
+    }
+
+    double recentShortBytes() {
+        return shortMessages.recentTotal(env.now());
+    }
+
+    boolean isCongested() {
+        return env.load().isCongested();
     }
 
     /** Why our own tunnels carry no more. They report a queue for our own line as they do one at a relay. */
@@ -220,6 +254,7 @@ public final class SendScheduler {
     }
 
     private void sendWhileThereIsRoom() {
+        if (transfers.hasCandidate()) weighTransfers();
         List<Sender> urgentPassedOver = new ArrayList<>(0);
         List<Sender> answersPassedOver = new ArrayList<>(0);
         while (true) {

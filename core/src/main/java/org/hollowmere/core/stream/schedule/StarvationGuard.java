@@ -23,6 +23,9 @@ final class StarvationGuard {
         int count;
         long turnAt;
 
+        /** When the first stream began of those since the peer last acknowledged anything. */
+        long unansweredSince = Timers.NEVER;
+
         Requests(int count, long turnAt) {
             this.count = count;
             this.turnAt = turnAt;
@@ -67,7 +70,20 @@ final class StarvationGuard {
     boolean onStarted(Address peer) {
         boolean hadTurn = hasTurn(peer, false);
         Requests requests = byPeer.get(peer);
-        if (requests != null) requests.turnAt = timers.now() + RestartTimers.MAX_ADMISSION_WAIT;
+        if (requests == null) return false;
+        requests.turnAt = timers.now() + RestartTimers.MAX_ADMISSION_WAIT;
+        requests.unansweredSince = Math.min(requests.unansweredSince, timers.now());
         return hadTurn;
+    }
+
+    void onAnswered(Address peer) {
+        Requests requests = byPeer.get(peer);
+        if (requests != null) requests.unansweredSince = Timers.NEVER;
+    }
+
+    /** Whether its turns are all that it should get. More streams to a peer that is away only keep others waiting. */
+    boolean isUnanswered(Address peer) {
+        Requests requests = byPeer.get(peer);
+        return requests != null && requests.unansweredSince < timers.now() - RestartTimers.MAX_ADMISSION_WAIT;
     }
 }

@@ -613,7 +613,9 @@ public final class StreamSender implements Sender {
         if (seeksRestartedPeer()) return Lane.RESTARTS;
         long left = sendBuffer.nextDeadline() - RestartTimers.MAX_RESEND_DELAY - env.now();
         boolean behind = sendBuffer.backlogBytes() * CATCH_UP_MILLIS > sendBuffer.bytes() * left;
-        return behind ? Lane.CONVERSATIONS : owner.lane();
+        return behind && owner.lane() == Lane.TRANSFERS
+                ? Lane.valueOf(System.getProperty("late", "CONVERSATIONS"))
+                : owner.lane();
     }
 
     private boolean isAnswerDue() {
@@ -631,6 +633,11 @@ public final class StreamSender implements Sender {
     private Progress onNoRoute(RouteSelector.Obstacle obstacle) {
         switch (obstacle) {
             case ROOM -> {
+                // The window for transfers can stay shut for longer than one that is behind has left.
+                if (lane == Lane.TRANSFERS && retryAt == Timers.NEVER) {
+                    retryAt = env.now() + NO_ROUTE_RETRY_MILLIS;
+                    owner.rearm();
+                }
                 return Progress.NO_ROOM;
             }
             case WINDOW -> {

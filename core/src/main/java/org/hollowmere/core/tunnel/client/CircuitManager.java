@@ -226,6 +226,10 @@ public final class CircuitManager {
         return links.busyMillis() > CoDel.INTERVAL_MILLIS;
     }
 
+    long uplinkContentionMillis() {
+        return links.contentionMillis();
+    }
+
     CellPriority ownPriorities() {
         return CellPriority.own(env.timers(), () -> links.queueDelayMillis(Link.Priority.BEST_EFFORT));
     }

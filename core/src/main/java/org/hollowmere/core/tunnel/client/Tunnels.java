@@ -42,6 +42,11 @@ public interface Tunnels {
         return false;
     }
 
+    /** The queue that the router's line has for the short traffic of many tunnels, be they ours, other destinations' or relayed; or 0. */
+    default long uplinkContentionMillis() {
+        return 0;
+    }
+
     /** Whether hops on at least half of the inbound tunnels have reported a queue in the last second. */
     boolean isInboundCongested();
 
