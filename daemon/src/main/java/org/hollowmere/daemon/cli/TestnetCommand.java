@@ -135,8 +135,18 @@ final class TestnetCommand {
         @Option(names = "--log-level", paramLabel = "LEVEL", description = "The routers' log level (default: info).")
         private RouterCommand.LogLevel logLevel = RouterCommand.LogLevel.INFO;
 
+        // About doubles what one router can do. Off because an idle router then takes twice the memory. Turn it on to
+        // load an address as it would be loaded on a server. See journal/decisions/one-address-under-load.md.
+        @Option(
+                names = "--fast",
+                description =
+                        "Run as on a server with a gigabit line, with Java's optimising compiler. It takes more memory.")
+        private boolean fast;
+
         List<String> forRouters() {
-            return List.of("--log-level", logLevel.name());
+            var options = new ArrayList<>(List.of("--log-level", logLevel.name()));
+            if (fast) options.addAll(List.of("--relay", "--up-kbit", "1000000"));
+            return options;
         }
     }
 }

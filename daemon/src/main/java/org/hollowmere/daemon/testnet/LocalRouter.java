@@ -54,7 +54,8 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
             throw new Problem("Router " + index + " is running already.", "Nothing was changed.");
         }
         var command = new ArrayList<String>();
-        command.addAll(List.of("--listen", listen(), "--up-kbit", Integer.toString(upKbit)));
+        command.addAll(List.of("--listen", listen()));
+        if (!moreOptions.contains("--up-kbit")) command.addAll(List.of("--up-kbit", Integer.toString(upKbit)));
         command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
         if (floodfill) command.add("--floodfill");
         if (Files.exists(hostKey())) { // A small testnet cannot spare two relays.
