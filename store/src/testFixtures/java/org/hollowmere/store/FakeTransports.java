@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
@@ -134,6 +135,7 @@ public final class FakeTransports {
     private final class FakeChannel implements RpcTransport.Channel {
         private final Address from;
         private final Address to;
+        private AtomicLong streamsCursor = new AtomicLong();
         private CompletableFuture<byte[]> last = CompletableFuture.completedFuture(new byte[0]);
 
         FakeChannel(Address from, Address to) {
@@ -145,10 +147,11 @@ public final class FakeTransports {
         public synchronized CompletableFuture<byte[]> call(byte[] request) {
             if (last.isCompletedExceptionally()) reset();
             Tap whenSent = tap;
+            AtomicLong ofStream = streamsCursor;
             // Its task was stopped first, so this request belongs to a step of the test that is over.
             if (Thread.currentThread().isInterrupted())
                 return CompletableFuture.failedFuture(new InterruptedIOException());
-            last = last.thenComposeAsync(_ -> deliver(request, whenSent), Thread::startVirtualThread);
+            last = last.thenComposeAsync(_ -> deliver(request, whenSent, ofStream), Thread::startVirtualThread);
             return last;
         }
 
@@ -159,32 +162,39 @@ public final class FakeTransports {
 
         @Override
         public synchronized void reset() {
+            streamsCursor = new AtomicLong();
             last = CompletableFuture.completedFuture(new byte[0]);
         }
 
         /** A call fails if there was a cut at any time during it, so that a late thread carries nothing across one. */
-        private CompletableFuture<byte[]> deliver(byte[] request, Tap whenSent) {
+        private CompletableFuture<byte[]> deliver(byte[] request, Tap whenSent, AtomicLong cursor) {
             try {
                 whenSent.on(from, to, request);
                 Tap onArrival = showToNewTap(whenSent, request);
                 RpcTransport.Service service = services.get(to);
                 if (service == null) throw new IOException("not_found");
                 var holds = new ArrayList<CompletableFuture<Void>>();
-                byte[] response = service.answer(from, request, new RpcTransport.Server() {
+                var server = new RpcTransport.Server() {
+                    @Override
+                    public AtomicLong cursor() {
+                        return cursor;
+                    }
+
                     @Override
                     public boolean mayHold() {
-                        return true;
+                        return holds.isEmpty();
                     }
 
                     @Override
                     public void hold(CompletableFuture<Void> until, Duration limit) {
                         holds.add(until.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS));
                     }
-                });
+                };
+                byte[] response = service.answer(from, request, server);
                 for (CompletableFuture<Void> hold : holds) {
                     held.incrementAndGet();
                     hold.join();
-                    response = service.answer(from, request);
+                    response = service.answer(from, request, server);
                 }
                 if (services.get(to) != service) throw new IOException("peer_restarted");
                 showToNewTap(onArrival, request);

@@ -70,6 +70,22 @@ class DropStoriesTest {
     }
 
     @Test
+    void lettersThatFollowEachOtherWithinARoundTripAreEachPushedInOne() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("s", owner.address());
+            world.sleep(20);
+            for (int i = 0; i < 30; i++, world.sleep(0.3)) sender.send("s", owner.address());
+
+            assertThat(owner.readAll()).isEqualTo(textsOf(sender));
+            for (int i = 1; i <= 30; i++)
+                assertThat(owner.read.get(i).at() - sender.sent.get(i).acceptedAt)
+                        .isLessThan(ROUND_TRIP + 100);
+        });
+    }
+
+    @Test
     void acksAndKeysOutliveTheOwnersMachine() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));

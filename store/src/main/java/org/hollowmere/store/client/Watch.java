@@ -24,8 +24,8 @@ import org.hollowmere.store.record.Format;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A long poll at every host of a group, for the records that come to one box from now on. Each is on a stream of its own. It
@@ -98,7 +98,10 @@ public final class Watch implements AutoCloseable {
 
     private final class Poll {
         final HostChannel channel;
-        HostChannel.@Nullable Call call;
+        /** It keeps several at the host, so that no record waits for the next. The host goes on where its last answer on this stream ended. */
+        final Deque<HostChannel.Call> calls = new ArrayDeque<>();
+
+        Place asked = Place.START;
         Place place = Place.START;
         long sentAt = Platform.current().nanoTime();
         /** From one request to the next. It doubles while a host fails, or answers at once with nothing. */
@@ -111,19 +114,27 @@ public final class Watch implements AutoCloseable {
         /** Returns how soon it has something to do, if no answer comes. */
         Duration advance() {
             Duration overdue = hold.plus(timeouts.straggler());
-            HostChannel.Call sent = call;
+            HostChannel.Call sent = calls.peek();
             if (sent != null && (sent.done().isDone() || Futures.hasPassed(overdue, sentAt))) {
-                call = null;
+                calls.remove();
                 pause = collect(sent)
                         ? Duration.ZERO
                         : Collections.min(List.of(pause.multipliedBy(2).plus(timeouts.retry()), timeouts.response()));
+                if (!calls.isEmpty()) sentAt = Platform.current().nanoTime();
             }
-            if (call == null && Futures.hasPassed(pause, sentAt)) {
-                sentAt = Platform.current().nanoTime();
-                call = channel.send(new Request.Watch(credential, selection, place, (int) hold.toSeconds()));
+            while (calls.size() < (pause.isZero() && !place.equals(Place.START) ? RpcTransport.MAX_HELD : 1)
+                    && Futures.hasPassed(pause, sentAt)) {
+                if (calls.isEmpty()) {
+                    sentAt = Platform.current().nanoTime();
+                    asked = place;
+                }
+                HostChannel.Call call =
+                        channel.send(new Request.Watch(credential, selection, asked, (int) hold.toSeconds()));
+                calls.add(call);
                 var _ = call.done().whenComplete((_, _) -> changed.raise());
             }
-            return (call == null ? pause : overdue).minus(Futures.since(sentAt));
+            if (!calls.isEmpty() && calls.element().done().isDone()) return Duration.ZERO;
+            return (calls.isEmpty() ? pause : overdue).minus(Futures.since(sentAt));
         }
 
         /** Whether the host may be asked again at once. */
@@ -141,12 +152,22 @@ public final class Watch implements AutoCloseable {
                 boolean isFirst = place.equals(Place.START);
                 boolean mayHaveMissed = listing.next().log() != place.log();
                 place = listing.next();
+
+                if (mayHaveMissed && !calls.isEmpty()) beginAgain();
                 if (mayHaveMissed || !listing.lines().isEmpty())
                     untaken.add(new News(channel.address(), entries, omitted, mayHaveMissed));
                 return isFirst || !listing.lines().isEmpty() || Futures.hasPassed(timeouts.response(), sentAt);
             } catch (IOException | Malformed _) {
+                beginAgain();
+
                 return false;
             }
+        }
+
+        /** On a new stream, where the host goes by the place that it is given. */
+        private void beginAgain() {
+            channel.reset();
+            calls.clear();
         }
     }
 }

@@ -58,13 +58,16 @@ final class Answers {
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
             Standing before = host.standing();
-            Response response = answer(caller, envelope.request(), before, server);
-            if (server.mayHold()
-                    && envelope.request() instanceof Request.Watch watch
-                    && response instanceof Response.Listing listing
-                    && listing.lines().isEmpty())
-                reads.awaitNewer(watch.selection(), watch.after())
-                        .ifPresent(until -> server.hold(until, Duration.ofSeconds(watch.seconds())));
+            Request request = envelope.request() instanceof Request.Watch asked
+                    ? asked.notBefore(server.cursor().get())
+                    : envelope.request();
+            Response response = answer(caller, request, before, server);
+            if (request instanceof Request.Watch watch && response instanceof Response.Listing listing) {
+                server.cursor().set(listing.next().position());
+                if (server.mayHold() && listing.lines().isEmpty())
+                    reads.awaitNewer(watch.selection(), watch.after())
+                            .ifPresent(until -> server.hold(until, Duration.ofSeconds(watch.seconds())));
+            }
             Standing after = host.standingFor(caller);
             boolean isSameRun =
                     before.view().runOf(host.address()).equals(after.view().runOf(host.address()));

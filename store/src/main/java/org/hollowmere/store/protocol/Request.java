@@ -68,6 +68,11 @@ public sealed interface Request {
             if (!canHave(watch.selection) || watch.seconds > MAX_SECONDS) throw new Malformed("a watch asks too much");
             return watch;
         }
+
+        public Watch notBefore(long position) {
+            return new Watch(
+                    credential, selection, new Place(after.log(), Math.max(after.position(), position)), seconds);
+        }
     }
 
     record Get(List<RecordId> ids) implements Request {}

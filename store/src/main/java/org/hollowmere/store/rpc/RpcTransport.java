@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.store.platform.Days;
@@ -14,6 +15,9 @@ import org.hollowmere.store.platform.Today;
 public interface RpcTransport {
     /** A request or response of up to this length goes ahead of transfers. */
     int SHORT_BYTES = 16 << 10;
+
+    /** So many equal requests of one stream may be held, one after another. */
+    int MAX_HELD = 6;
 
     Address address();
 
@@ -83,6 +87,11 @@ public interface RpcTransport {
 
         default boolean mayHold() {
             return false;
+        }
+
+        /** A number that the service may keep from one of a stream's requests to the next. It begins at 0. */
+        default AtomicLong cursor() {
+            return new AtomicLong();
         }
 
         /** From now on the request only waits for its turn at the disk, and need keep no other from being checked. At most once. */

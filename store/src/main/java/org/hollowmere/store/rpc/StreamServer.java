@@ -2,6 +2,7 @@ package org.hollowmere.store.rpc;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
@@ -97,6 +99,7 @@ public final class StreamServer {
 
         final Deque<byte[]> unsent = new ArrayDeque<>();
         final Pieces requests = new Pieces();
+        final AtomicLong cursor = new AtomicLong();
         /** Present from when its first call is held until that is answered. */
         @Nullable
         CompletableFuture<Void> hold;
@@ -136,6 +139,15 @@ public final class StreamServer {
 
         void endHold() {
             if (hold != null) hold.complete(null);
+        }
+
+        /** Only a few repeats of a held request may wait behind it. All are acknowledged, since they may wait past their deadlines. */
+        void keepHolding() {
+            if (hold == null || hold.isDone()) return;
+            if (calls.size() <= RpcTransport.MAX_HELD
+                    && calls.stream().allMatch(it -> Arrays.equals(it.request, calls.element().request)))
+                stream.ack(calls.getLast().seq);
+            else endHold();
         }
 
         boolean isBlocked() {
@@ -183,9 +195,15 @@ public final class StreamServer {
         Caller caller = callers.computeIfAbsent(stream, this::admit);
         try {
             caller.requests.add(piece).ifPresent(request -> {
-                caller.calls.add(new Call(seq, request));
+                Call first = caller.calls.peek();
+                caller.calls.add(new Call(
+                        seq,
+                        first != null && Arrays.equals(first.request, request)
+                                ? first.request
+                                : request)); // Repeats share their bytes.
+
                 caller.requestBytes += request.length + MESSAGE_OVERHEAD;
-                caller.endHold();
+                caller.keepHolding();
                 advance(caller);
             });
         } catch (Malformed _) {
@@ -358,6 +376,11 @@ public final class StreamServer {
         }
 
         @Override
+        public AtomicLong cursor() {
+            return caller.cursor;
+        }
+
+        @Override
         public boolean mayHold() {
             return mayHold;
         }
@@ -368,11 +391,9 @@ public final class StreamServer {
         }
     }
 
-    /** It is acknowledged, since it may be held past its deadline. Another request ends the hold, so none queue behind it. */
     private void onHeld(Caller caller, CompletableFuture<Void> hold) {
         caller.hold = hold;
-        if (callers.containsKey(caller.stream) && caller.calls.size() == 1)
-            caller.stream.ack(caller.calls.element().seq);
+        if (callers.containsKey(caller.stream)) caller.keepHolding();
         else caller.endHold();
         var _ = hold.thenRunAsync(
                 () -> {

@@ -139,6 +139,18 @@ class StreamServerTest {
     }
 
     @Test
+    void aFewRepeatsWaitBehindAHeldRequestWithTheirReceipts() {
+        var watcher = new FakeStream(address(1));
+        for (int i = 0; i < RpcTransport.MAX_HELD; i++) watcher.ask(1);
+        assertThat(watcher.receipts).isEqualTo(RpcTransport.MAX_HELD);
+        assertThat(watcher.unacknowledged).isEmpty();
+
+        watcher.ask(1);
+
+        assertThat(watcher.unacknowledged).hasSize(1);
+    }
+
+    @Test
     void aHoldEndsWithItsStreamOrWithTheNextRequest() {
         var gone = new FakeStream(address(1));
         gone.ask(1);

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
@@ -150,6 +151,7 @@ public final class SimNetwork {
         private final Address peer;
         private final Pipe out = new Pipe();
         private final Pipe back = new Pipe();
+        private final AtomicLong cursor = new AtomicLong();
         private final Deque<byte[]> requests = new ArrayDeque<>();
         private final Deque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>();
         private @Nullable Listener server;
@@ -206,13 +208,18 @@ public final class SimNetwork {
             }
         }
 
-        /** Unlike a real server, it holds a request even if the stream's next one comes. */
+        /** Unlike a real server, it holds a request whatever the stream's next one is. */
         private byte[] answer(RpcTransport.Service service, byte[] request) {
             var holds = new ArrayList<CompletableFuture<Void>>();
-            byte[] response = service.answer(caller.address, request, new RpcTransport.Server() {
+            var server = new RpcTransport.Server() {
+                @Override
+                public AtomicLong cursor() {
+                    return cursor;
+                }
+
                 @Override
                 public boolean mayHold() {
-                    return true;
+                    return holds.isEmpty();
                 }
 
                 @Override
@@ -220,13 +227,14 @@ public final class SimNetwork {
                     holds.add(until);
                     scheduler.after(limit.toNanos(), () -> until.complete(null));
                 }
-            });
+            };
+            byte[] response = service.answer(caller.address, request, server);
             try {
                 for (CompletableFuture<Void> hold : holds) Futures.await(hold);
             } catch (IOException _) {
                 return response; // Its process has been killed.
             }
-            return holds.isEmpty() ? response : service.answer(caller.address, request);
+            return holds.isEmpty() ? response : service.answer(caller.address, request, server);
         }
 
         private void onResponse(Listener from, byte[] response) {
