@@ -43,6 +43,13 @@ class DropIT {
             bob = opened.text("address");
             bobsDrop = opened.text("drop");
         }
+        NETWORK.restart(BOB);
+        try (Client owner = NETWORK.connect(BOB)) {
+            owner.openMailbox("bob");
+            assertThat(refusalOf(owner, "lookup", "address", bob))
+                    .as("its address is still unpublished")
+                    .isNotNull();
+        }
         Path keys = folder.resolve("bob.key");
         Run.hollowmere("keys", "export", "bob", keys, "--data", NETWORK.data(BOB));
         NETWORK.kill(BOB);
