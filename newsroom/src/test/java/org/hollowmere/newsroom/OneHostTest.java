@@ -126,6 +126,26 @@ class OneHostTest {
         assertThat(visit.read().replies()).hasSize(1);
     }
 
+    /** The visit could read nothing when it began, and gave its tip the first one's number although the hosts were back. */
+    @Test
+    void aTipFollowsOneThatCouldNotBeReadWhenItsVisitBegan() throws Exception {
+        newsroom.send(source, "publish");
+        newsroom.send(source, "today");
+        newsroom.stop(2);
+        newsroom.stop(1);
+        newsroom.start(1);
+        newsroom.awaitState(1, Standing.State.CATCHING_UP);
+        SourceSession visit = newsroom.visitWithoutReading(source);
+        assertThat(visit.resume().tips()).isZero();
+        newsroom.start(2);
+        newsroom.awaitCaughtUp();
+
+        visit.send("stop", List.of(), Upload.ProgressListener.NONE);
+
+        newsroom.sync(ada);
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "today", "stop");
+    }
+
     @Test
     void aHostThatHasRestartedTakesATipButIsNotReadAlone() throws Exception {
         newsroom.send(source, "tip");

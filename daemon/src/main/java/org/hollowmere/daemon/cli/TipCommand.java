@@ -211,8 +211,7 @@ final class TipCommand implements Callable<Integer> {
             Phrase phrase = earlier.isPresent() ? Phrases.parse(earlier.get()) : Phrase.generate(new SecureRandom());
             visit(invitation, phrase, visit -> {
                 visit.allowProvisional(consents(sendUnchecked));
-                if (earlier.isPresent() && visit.canRead())
-                    visit.read().warnings().forEach(System.err::println);
+                if (earlier.isPresent()) visit.resume().warnings().forEach(System.err::println);
                 warn(visit);
                 // Printed for programs too: one that is killed during the upload needs the phrase to resume.
                 if (earlier.isEmpty() && !files.isEmpty())

@@ -41,7 +41,7 @@ final class SimSource extends Person {
 
             SourceSession session = open(process);
             session.allowProvisional(takesRisks());
-            if (sending != null && session.canRead()) show(session.read());
+            if (sending != null) show(session.resume());
             warnedOfRoster = session.rosterWarning().isPresent() || takesRisks();
             session.rosterWarning().ifPresent(this::told);
             linger(step.writingSeconds());

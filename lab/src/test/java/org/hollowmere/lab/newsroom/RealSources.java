@@ -130,8 +130,7 @@ final class RealSources implements RealCrowd.Member {
     /** As {@code tip send} begins. */
     private SourceSession resume(Source source, Said said) throws Problem {
         SourceSession session = open(source);
-        if (!haveCome.add(source.name) && session.canRead())
-            said.words.addAll(session.read().warnings());
+        if (!haveCome.add(source.name)) said.words.addAll(session.resume().warnings());
         visit = session;
         return session;
     }

@@ -19,6 +19,7 @@ import org.hollowmere.newsroom.web.Composer;
 import org.hollowmere.newsroom.web.FileRows;
 import org.hollowmere.newsroom.web.WebRequest;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
@@ -60,10 +61,10 @@ final class ConversationPage {
         composer = unsent.composer;
     }
 
-    /** For a source who has been here before. They can write even while no host can say what is stored. */
+    /** For a source who has been here before. */
     void resume() throws Problem {
-        if (session.canRead()) read();
-        else thread = SourceThread.unread();
+        thread = session.resume();
+        readSinceSending = thread.assurance() != Assurance.NONE;
     }
 
     private void read() throws Problem {

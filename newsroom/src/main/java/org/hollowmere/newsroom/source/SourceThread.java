@@ -49,6 +49,7 @@ import org.hollowmere.store.platform.Today;
  * @param finishedWithFiles the day of each stored tip with files that is not resumable
  * @param highestTips the stored and the deleted tips that have the highest number, whatever follows them
  * @param answers how many replies there have been, as far as anything still shows
+ * @param assurance of the weakest listing
  * @param complete false if a host did not answer or had not caught up, so that there may be more
  * @param warnings what the source must be shown beside the replies
  */
@@ -63,12 +64,13 @@ public record SourceThread(
         Map<ItemId, Integer> finishedWithFiles,
         Map<ItemId, Memo> highestTips,
         int answers,
+        Assurance assurance,
         boolean complete,
         List<String> warnings) {
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
     static final SourceThread NONE = new SourceThread(
-            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Map.of(), 0, true, List.of());
+            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Map.of(), 0, Assurance.ALL, true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {
@@ -91,6 +93,7 @@ public record SourceThread(
                 Map.of(),
                 Map.of(),
                 0,
+                Assurance.NONE,
                 false,
                 List.of(Text.of("source_incomplete")));
     }
@@ -248,9 +251,11 @@ public record SourceThread(
         }
 
         SourceThread history(DirectoryView view, List<Page> pages, Optional<Set<ItemId>> missingFiles) {
-            boolean complete = !withheld
-                    && pages.stream().allMatch(page -> page.complete().assurance() == Assurance.ALL)
-                    && missingFiles.isPresent();
+            Assurance assurance = pages.stream()
+                    .map(page -> page.complete().assurance())
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow();
+            boolean complete = !withheld && assurance == Assurance.ALL && missingFiles.isPresent();
             int withoutFiles = (int) filesOfTips().stream()
                     .filter(missingFiles.orElse(Set.of())::contains)
                     .count();
@@ -313,6 +318,7 @@ public record SourceThread(
                             .mapToInt(reply -> Letter.after(reply.number))
                             .max()
                             .orElse(0),
+                    assurance,
                     complete && today.clocksAgree(),
                     warnings);
         }
