@@ -145,18 +145,13 @@ public final class MembershipGossip {
     private void suspectTable() {
         if (!judge.isCaughtUp() || !suspicions.take()) return;
         if (isThrifty()) fetchLists(RelaySample.MIN_GROUPS_FOR_WIDE);
-        audit();
+        monitor.audit();
         hurry(ALERT_INTERVAL_MILLIS, Math.min(interval, ALERT_INTERVAL_MILLIS));
-    }
-
-    /** Floodfills that are only slow would be taken for dead, and each death makes every router fetch all lists again. */
-    private void audit() {
-        if (peerRpc.backoffMillis() == 0) monitor.audit();
     }
 
     private void hurry(long maxInterval, long nextRoundIn) {
         interval = Math.min(interval, maxInterval);
-        next.noLaterThan(env.now() + env.jitter(nextRoundIn + peerRpc.backoffMillis()));
+        next.noLaterThan(env.now() + env.jitter(nextRoundIn));
     }
 
     private void round() {
@@ -164,7 +159,7 @@ public final class MembershipGossip {
         for (Contact peer : choosePeers(Math.min(1 + 2 * silentRounds++, MAX_PEERS_PER_ROUND))) sync(peer, true);
         monitor.onRound(lacksFloodfills());
         long longest = longestInterval();
-        next.after(env.jitter(Math.max(Math.min(interval, longest), peerRpc.backoffMillis())));
+        next.after(env.jitter(Math.min(interval, longest)));
         interval = Math.min(interval * 3 / 2, longest);
     }
 
@@ -248,7 +243,7 @@ public final class MembershipGossip {
     private void onOutcome(Contact peer, long askedAt, @Nullable Report report) {
         if (report == null) {
             if (peerRpc.couldCallSince(askedAt)) relays.forget(peer);
-            if (judge.isCaughtUp() && table.holds(peer) && (table.isSmall() || silentRounds > 1)) audit();
+            if (judge.isCaughtUp() && table.holds(peer) && (table.isSmall() || silentRounds > 1)) monitor.audit();
             return;
         }
         silentRounds = 0;
@@ -283,7 +278,7 @@ public final class MembershipGossip {
     }
 
     private void refreshListsSoon() {
-        listRefresh.noLaterThan(env.now() + env.jitter(ALERT_INTERVAL_MILLIS + peerRpc.backoffMillis()));
+        listRefresh.noLaterThan(env.now() + env.jitter(ALERT_INTERVAL_MILLIS));
     }
 
     private void refreshListsForGrowth() {

@@ -23,7 +23,6 @@ public class PeerRpc {
     static final int MAX_PARTS = 128;
     private static final long ANSWER_WITHIN_MILLIS = 8_000;
     private static final long BEHIND_MILLIS = 100;
-    private static final int LATE_ROUND_TRIPS = 8;
 
     /** Each call has exactly one answer or failure. A malformed answer is a failure. */
     public interface Caller {
@@ -70,11 +69,7 @@ public class PeerRpc {
         }
         open.put(
                 id,
-                new Call(
-                        link,
-                        caller,
-                        new Parts(MAX_PARTS),
-                        env.timers().after(ANSWER_WITHIN_MILLIS + backoffMillis(), () -> fail(id))));
+                new Call(link, caller, new Parts(MAX_PARTS), env.timers().after(ANSWER_WITHIN_MILLIS, () -> fail(id))));
         link.send(frame(type, id, question));
     }
 
@@ -95,11 +90,6 @@ public class PeerRpc {
     /** Whether a call that was made then, and has just failed, shows anything of its target. */
     public boolean couldCallSince(long time) {
         return heardSince(time);
-    }
-
-    /** How much longer to wait for an answer, and before asking again, while most neighbours are late. Otherwise 0. */
-    public long backoffMillis() {
-        return LATE_ROUND_TRIPS * links.latenessMillis();
     }
 
     public boolean isUplinkBacklogged() {

@@ -130,10 +130,7 @@ public final class TimeSampler {
         if (undecidedUntil == Timers.NEVER) {
             askSome(clock.isSynchronised() && clock.sampleCount() >= NetworkClock.QUORUM ? 1 : ASK_AT_ONCE);
         }
-        next.after(env.jitter(
-                clock.isSynchronised()
-                        ? REFRESH_MILLIS
-                        : Math.clamp(peerRpc.backoffMillis(), ROUND_MILLIS, ASK_AGAIN_MILLIS)));
+        next.after(env.jitter(clock.isSynchronised() ? REFRESH_MILLIS : ROUND_MILLIS));
         next.noLaterThan(undecidedUntil);
     }
 
