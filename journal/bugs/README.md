@@ -8,17 +8,16 @@ Written by `scripts/journal-index`.
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
+- [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
+- [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [On real processes an outage's p99 is ten times the floor](real-outage-is-slow.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
-- [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
-- [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
@@ -35,6 +34,8 @@ Written by `scripts/journal-index`.
 
 - [A source who deletes a reply erases it for colleagues who have not fetched it](deleted-reply-lost-to-colleagues.md)
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
+- [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
+- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 
 ## Fixed
 
@@ -485,6 +486,7 @@ Written by `scripts/journal-index`.
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
+- [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)
 - [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)

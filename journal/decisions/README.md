@@ -14,10 +14,12 @@ Written by `scripts/journal-index`.
 - [`./check` runs named steps](check-in-steps.md)
 - [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
 - [Congestion control above the links](congestion-control.md)
+- [Conversations before transfers, on real processes](conversations-before-transfers.md)
 - [A crowd of strangers](crowds.md)
 - [Calling libsodium without allocating](crypto-libsodium.md)
 - [Not waking for acks and keepalives](deferrable-packets.md)
 - [How a drop resumes, and what that leaves behind](drop-resuming.md)
+- [Drops: mail for someone whose router is off](drops.md)
 - [Fail-stop: a router that meets a bug exits](fail-stop.md)
 - [Transfers at the speed of the line](fast-transfers.md)
 - [Newsrooms of format 1 open in place](format-1.md)
@@ -41,6 +43,7 @@ Written by `scripts/journal-index`.
 - [How a link repairs losses, backs off and gives up](link-repair-and-congestion.md)
 - [Mailboxes under real power loss](mailbox-power-loss.md)
 - [Mailboxes on the store](mailboxes-on-the-store.md)
+- [Many drops at three hosts](many-drops-at-a-host.md)
 - [What a floodfill may tell one router](marking-by-floodfills.md)
 - [A monthly cap is a line that narrows](monthly-cap.md)
 - [A line that narrows, and relays that step aside](narrow-lines.md)
@@ -88,6 +91,7 @@ Written by `scripts/journal-index`.
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)
 - [A stand-in for the cryptography in large simulations](sim-stand-in-crypto.md)
 - [Running one simulation on many threads](sim-windows.md)
+- [Devices that sleep](sleeping-devices.md)
 - [One address on several routers](slots.md)
 - [Receipts on a narrow line](smaller-receipts.md)
 - [Handing messages over: the application socket and mailboxes](socket-and-mailboxes.md)

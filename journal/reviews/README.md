@@ -29,6 +29,7 @@ Written by `scripts/journal-index`.
 - [The changed tests of uploads, replies and cleaning, checked by a second reader](changed-tests-sources.md)
 - [Tests that changed with the store's engine and the fault search](changed-tests-store.md)
 - [Changed tests of streams, checked by someone else](changed-tests-streams.md)
+- [Tests that changed with the cures for surges](changed-tests-surges.md)
 - [Changed tests: time, floodfills and reachability](changed-tests-time.md)
 - [Tests that changed with fast transfers](changed-tests-transfers.md)
 - [The tests of tunnels and guards that changed after `557cbaf4`](changed-tests-tunnels.md)
@@ -43,10 +44,12 @@ Written by `scripts/journal-index`.
 - [A third attempt to stop or silence a router](floods-third-attempt.md)
 - [Internal reviews of the protocol and the newsroom](internal-reviews.md)
 - [The newsroom's first checker, and its runs](newsroom-rounds.md)
+- [A second reading of the harness, and of four disputed rows](one-harness-second-reading.md)
 - [From four checkers to one harness](one-harness.md)
 - [The promise checkers' special plans, and how their rules changed](promise-checkers.md)
 - [Checks of every promise, on real processes](promise-checks.md)
 - [A second reader](second-reader.md)
+- [A second reading of the congestion controller](second-reading-of-the-controller.md)
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
