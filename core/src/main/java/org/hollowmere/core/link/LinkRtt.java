@@ -10,6 +10,9 @@ final class LinkRtt {
     /** Most round trips are shorter. A timeout that covered all of them would make every lost initiation expensive. */
     private static final int INITIAL_TIMEOUT_MILLIS = 200;
 
+    /** By way of a satellite. A link that was dialled while everything was late has never been timed without that. */
+    private static final int LONGEST_ROUTE_MILLIS = 800;
+
     private static final int MILLIS_PER_CREEP = 200;
     private static final int GRANULARITY_MILLIS = 4;
 
@@ -64,10 +67,11 @@ final class LinkRtt {
     /** By how much the latest sample exceeds the least. That creeps upwards, since the route may have become longer. */
     int takeExcess(long now) {
         long base = least == Integer.MAX_VALUE ? latest : least + (now - leastAt) / MILLIS_PER_CREEP;
-        if (latest > base) return (int) (latest - base);
-        least = latest;
-        leastAt = now;
-        return 0;
+        if (latest <= base) {
+            least = latest;
+            leastAt = now;
+        }
+        return (int) Math.max(0, latest - Math.min(base, LONGEST_ROUTE_MILLIS));
     }
 
     /** A packet that a later one had overtaken was acknowledged after all, this long after it was sent. */
