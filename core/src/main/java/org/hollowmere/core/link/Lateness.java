@@ -38,12 +38,6 @@ final class Lateness {
         return timers.now() < countedAt + FADES_IN_MILLIS ? millis : 0;
     }
 
-    /** The same for one neighbour, from its last two answers. The busiest relays are far later than the median. */
-    static short ofOneLink(int lateMillis, int earlierMillis) {
-        int lasting = Math.min(lateMillis, earlierMillis);
-        return (short) (lasting < BEGINS_AT_MILLIS ? 0 : Math.min(lasting, MAX_MILLIS));
-    }
-
     void onAnswer(SubnetShare from, int lateMillis) {
         if (votes.size() < MAX_VOTES) votes.put(from, lateMillis);
         long lasted = timers.now() - countedAt;

@@ -25,14 +25,10 @@ final class BuildBudget {
     /** By so many must recent refusals for want of CPU outnumber successes. A few slow or hostile relays cannot cause that. */
     private static final int EXCESS_REFUSALS = 3;
 
-    /** The signs go as soon as routers hold back, and all that has waited would then start at once. */
-    private static final long SHORTAGE_MEMORY_MILLIS = 20_000;
+    private static final long REFUSALS_COUNT_MILLIS = 10_000;
 
     /** While short of CPU, each such refusal holds back all the pools that can wait. */
     private static final long PAUSE_AFTER_REFUSAL_MILLIS = 2_500;
-
-    /** So does each build, since its echoes, loop and publication cost several times as much as it does. */
-    private static final int PAUSE_IN_LATENESSES = 16;
 
     private final Timers timers;
     private final RateMeter excessRefusals = new RateMeter(10_000);
@@ -40,7 +36,7 @@ final class BuildBudget {
     private final LongSupplier underWay;
     private final TokenBucket tries;
     private final TokenBucket deferrable;
-    private long othersShortUntil = Long.MIN_VALUE;
+    private long refusedUntil = Long.MIN_VALUE;
     private long deferUntil = Long.MIN_VALUE;
     private boolean shortOfCpu;
 
@@ -78,7 +74,6 @@ final class BuildBudget {
 
     void onStarted() {
         tries.take();
-        deferUntil = Math.max(deferUntil, timers.now() + PAUSE_IN_LATENESSES * lateness.getAsLong());
     }
 
     void onBuilt() {
@@ -89,12 +84,11 @@ final class BuildBudget {
     void onRefusedForCpu() {
         excessRefusals.add(1, timers.now());
         if (excessRefusals.recentTotal(timers.now()) >= EXCESS_REFUSALS)
-            othersShortUntil = timers.now() + SHORTAGE_MEMORY_MILLIS;
+            refusedUntil = timers.now() + REFUSALS_COUNT_MILLIS;
         if (isShortOfCpu()) deferUntil = timers.now() + PAUSE_AFTER_REFUSAL_MILLIS;
     }
 
     private boolean areOthersShort() {
-        if (lateness.getAsLong() > 0) othersShortUntil = timers.now() + SHORTAGE_MEMORY_MILLIS;
-        return timers.now() < othersShortUntil;
+        return lateness.getAsLong() > 0 || timers.now() < refusedUntil;
     }
 }

@@ -30,7 +30,7 @@ class BuildBudgetTest {
         for (int i = 0; i < 4; i++) budget.onRefusedForCpu();
         assertThat(budget.mayRepair()).isFalse();
 
-        timers.advance(20_000);
+        timers.advance(10_000);
         assertThat(budget.mayRepair()).isTrue();
     }
 
