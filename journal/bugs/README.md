@@ -12,7 +12,6 @@ Written by `scripts/journal-index`.
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [On real processes an outage's p99 is ten times the floor](real-outage-is-slow.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
@@ -362,6 +361,7 @@ Written by `scripts/journal-index`.
 - [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
 - [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
+- [On real processes an outage's p99 was ten times the floor](real-outage-is-slow.md)
 - [`desk recover` claimed every message, and had left out replies](recover-claims-every-message.md)
 - [A hard link in a removed journalist's folder could erase the desk that stays](recover-follows-hard-links.md)
 - [`desk recover` let a removed journalist erase the desk that stays](recover-follows-links.md)

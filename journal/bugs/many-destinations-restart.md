@@ -150,3 +150,5 @@ In [two later checks](../reviews/promise-checks.md), with seven other plans on t
 At ccc01354 (seed 52201), which has every cure above, **all eight took 57 to 70 s**. The machine was busier then, so this does not show whether the code got worse.
 
 **It has become slower on real processes.** `two-cores` with seed 52301, side by side, once each: the slowest restart took 30.4 s at `179b17f6`, 36.3 s at `cf72fa38`, and 44.2 s at `d44848da`.
+
+**And quicker again.** With [the pacer making up for every late turn, and the cap on shedding](real-outage-is-slow.md), the slowest of 16 restarts on that seed took 25.7 s, in one run on a busy machine.

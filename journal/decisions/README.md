@@ -36,6 +36,7 @@ Written by `scripts/journal-index`.
 - [Where bytes, packets and time go](lab-cost-by-purpose.md)
 - [A history that is small enough to keep, carry and check](lab-history.md)
 - [Real lines in the lab](lab-real-lines.md)
+- [Doing less when everybody is late](lateness.md)
 - [Acks, keepalives, dead neighbours and roaming](link-acks-and-liveness.md)
 - [A link's loss detection and window, on real lines](link-congestion-control.md)
 - [Frames before the handshake is answered](link-early-frames.md)
