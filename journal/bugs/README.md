@@ -10,7 +10,6 @@ Written by `scripts/journal-index`.
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
-- [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
@@ -333,6 +332,7 @@ Written by `scripts/journal-index`.
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
 - [Each outage showed an unlisted router to two more relays](outages-add-up.md)
+- [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
 - [`newsroom page` printed an invitation to removed hosts](page-with-old-invitation.md)

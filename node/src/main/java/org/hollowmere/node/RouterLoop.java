@@ -40,6 +40,9 @@ public final class RouterLoop implements Executor, Reactor {
     /** About as many packets as the kernel keeps for the socket. */
     private static final int MAX_BATCHES_PER_TURN = 64;
 
+    /** A starved router can need ten seconds for those, and promise 1 leaves its timers only eight. */
+    private static final long MAX_READING_MILLIS = 2_000;
+
     /** Serves a channel that is ready. An {@link IOException} closes the channel. */
     @FunctionalInterface
     public interface Handler {
@@ -268,8 +271,9 @@ public final class RouterLoop implements Executor, Reactor {
     private void receive() {
         try {
             int batches = packetsLeft ? 1 : MAX_BATCHES_PER_TURN;
+            long until = Deadline.monotonicClock() + MAX_READING_MILLIS;
             do packetsLeft = !transport.drain(incoming);
-            while (packetsLeft && --batches > 0);
+            while (packetsLeft && --batches > 0 && Deadline.monotonicClock() < until);
             if (packetsLeft) lag.onPacketsLeft();
         } catch (IOException e) {
             LOG.debug("The UDP socket reported an error: {}", e.getMessage());

@@ -11,8 +11,10 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.Pipe;
 import java.nio.channels.SelectionKey;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -74,17 +76,32 @@ class RouterLoopTest {
     /** After a pause of the whole machine, only the later packets show that the first are old. */
     @Test
     void aBacklogIsReadToItsEndBeforeAnyTimerRuns() throws Exception {
+        int backlog = 2 * MmsghdrArray.COUNT + 1;
+        assertThat(readBeforeATimer(backlog, Duration.ZERO)).isEqualTo(backlog);
+    }
+
+    @Test
+    void butNotByARouterSoShortOfCpuThatItsOutcomesWouldBeLate() throws Exception {
+        assertThat(readBeforeATimer(2 * MmsghdrArray.COUNT + 1, Duration.ofSeconds(3)))
+                .isEqualTo(MmsghdrArray.COUNT);
+    }
+
+    private static int readBeforeATimer(int backlog, Duration firstPacketTakes) throws Exception {
         UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         var address = (InetSocketAddress) socket.channel().getLocalAddress();
-        int backlog = 2 * MmsghdrArray.COUNT + 1;
         var read = new AtomicInteger();
         var readBeforeTimer = new CompletableFuture<Integer>();
-        RouterLoop loop = newLoop(socket, address, (_, _, _) -> read.incrementAndGet());
+        RouterLoop loop = newLoop(socket, address, (_, _, _) -> {
+            if (read.incrementAndGet() == 1)
+                new CompletableFuture<>()
+                        .completeOnTimeout(true, firstPacketTakes.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+        });
         try (var stranger = DatagramChannel.open()) {
             for (int i = 0; i < backlog; i++) stranger.send(ByteBuffer.allocate(1), address);
             loop.after(0, () -> readBeforeTimer.complete(read.get()));
             loop.start();
-            assertThat(readBeforeTimer.get()).isEqualTo(backlog);
+            return readBeforeTimer.get();
         } finally {
             loop.stop();
         }
