@@ -61,6 +61,7 @@ Tickets that pay for several letters would save hosts a try at Argon2 for each, 
 ## Wrong guesses about pushing
 
 - **The first copy would do.** It is safe against replay, as the model shows. But a letter that only one host had could be shown and then vanish with that disk. A reader now waits for the second.
+- **One long poll would do.** It is blind for a round trip after each answer. A host now keeps a stream's place, so that repeats of the request can wait in line. That took the p99 until a letter is shown from 3.4 s to 1.2 s.
 - **A watch would keep up.** It gave 12 KiB a round trip. At 100 letters a second for 20 s in virtual time, the last was shown 155 s late if the reader left stragglers to the watch, and 13 s late if it scanned everything again. A watch now names up to 512 records, and a scan for them ends at the last.
 
 ## Readers that evicted each other
@@ -77,11 +78,16 @@ Strangers' responses share 2 MiB at a host, and the stream that held most was en
 | first, stored | 87 | 2,413 | 2,978 | 3,697 |
 | further, stored | 783 | 824 | 1,003 | 1,187 |
 | further, shown | 783 | 1,065 | 1,761 | 2,571 |
-| **As built** | | | | |
+| **With a spare caller, showing the second copy** | | | | |
 | first, stored | 174 | 1,765 | 2,075 | 2,499 |
 | further, stored | 1,566 | 731 | 898 | 1,073 |
 | further, shown | 1,566 | 1,146 | 1,834 | 3,384 |
+| **And six watches waiting at each host** | | | | |
+| first, stored | 87 | 1,801 | 2,163 | 2,638 |
+| first, shown | 87 | 1,844 | 2,275 | 2,483 |
+| further, stored | 783 | 813 | 950 | 1,124 |
+| further, shown | 783 | 840 | 1,017 | 1,237 |
 
-Each is one run, and other work on the router lies between them. The first block is also what a router's first contact in ten minutes costs. The busiest drop got about three letters a second. A watch is blind for a round trip after each answer, which is the likely cause of the tail of *shown*.
+Each is one run, and other work on the router lies between them. The first block is also what a router's first contact in ten minutes costs. The busiest drop got about three letters a second. Of 87 messages, the p99 is the slowest.
 
 A first contact spent a median of 601 ms on tunnels, 1,046 on the lookup and the card, 23 on sealing and postage, and 805 on the write. A card in the address would save a round trip, and make it 2,250 characters long.
