@@ -84,7 +84,7 @@ public final class FakeSocket extends SocketChannel {
 
     @Override
     public Set<SocketOption<?>> supportedOptions() {
-        throw new UnsupportedOperationException();
+        return Set.of();
     }
 
     @Override
