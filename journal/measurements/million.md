@@ -27,3 +27,33 @@ The CPU's profile is flat, at 18 µs a packet. The directory's merging of relay 
 
 **The prediction**, for `./hollowmere sim scenarios/everyday.json` on 32 idle cores and 125 GB, which has not been run: 55 to 65 GB live, 70 at the start, 4 to 5 billion packets, and 50 to 75 minutes, of which full collections take 10 to 20.
 So it should fit, and may miss the hour.
+
+## `million`
+
+Each router of `everyday` has 22.5 devices that sleep, and 2.5 that stay connected. At the start of the traffic every sleeper's wall clock jumps by a night, so each fetches the directory anew at its next call, with three letters on average.
+Opening a laptop causes no call, so no morning can be steeper than that.
+
+**No store is simulated.** Three hot destinations stand in for the mail hosts, and answer polls with messages of the real sizes. Letters to sleepers are not sent: the hot destinations' usual traffic, which is far more, stands in for them.
+
+`./hollowmere sim scenarios/million.json --routers N`:
+
+| routers and devices | 1,300 | 2,600 | 5,200 | target |
+| --- | --- | --- | --- | --- |
+| failed messages | 0 of 37,513 | 0 of 74,249 | 0 of 149,269 | 0 |
+| failed calls | 0 | 0 | 0 | |
+| p99 over the floor | 0.92 | 0.83 | 0.88 | 1.25 |
+| builds refused | 0.2% | 1.8% | **2.7%** | 2% |
+| from waking to the mail, p99 | 3.9 s | 3.3 s | 3.6 s | |
+| a server, GB a day | 9.8 | 11.1 | 12.9 | |
+| a relay at home, GB a day | 7.0 | 7.3 | 10.2 | |
+| a floodfill sends, kB/s | 44 | 60 | 119 | |
+| a sleeper, MB a day if every call were the morning's | 17 | 19 | 25 | |
+
+Four times the network costs no kind of router four times as much. But costs do grow, and these sizes do not show where they stop. They have 4, 6 and 12 floodfills, and below 24 every router fetches every floodfill's list of relays.
+
+**Refusals miss the target at the largest size.** Relays have room for about 700 tunnels, and hold 290 on average, by arithmetic. Four fifths of the refusals fall in three minutes, and one relay was a hop in a third of them.
+It had been drawn as a guard unusually often in the network's first seconds. That those minutes are when the first tunnels are replaced together is a guess. Sleepers hold 5% of the tunnels. The connected devices hold a third, since a router with one destination keeps four spares.
+
+**A first run at 5,200 failed: 87% of builds were refused, and 1,297 messages timed out.** Its connected devices started in the network's first two seconds, when only the twelve floodfills were listed.
+They drew those as guards and filled them. A `--client` leaves a guard that refuses only after a day, so some never had a tunnel, and tried twice a second throughout. Devices now join a network that has formed, as real ones do.
+The router is unchanged, so a crowd of clients that is started with a new network would still meet this.
