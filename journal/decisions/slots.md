@@ -64,6 +64,10 @@ Real processes as above, on loopback, one run each. The times are those of all s
 | pause | 300 of 16 kB on 300 | 1,000 | 0.04 | 1.68 |
 | kill | 100 connections that echo 16 kB a second | 480 by SOCKS; 480 by SAM | 0.02 | 2.52; 1.25 |
 
+`verify/harness/run slots` checks the same from clients' records. `kills`, with seed 81001, kept every rule: the slowest of 2,932 streams that were opened during faults took 1.8 s.
+**`lines`, with seed 82001, missed the 5 s:** 12 of 3,486 took 5.1 to 6.9 s, just after one slot was cut off, with all cores full. The slowdown had begun 3 s before the cut, and in that second the later messages of open streams took 5.1 s at the median too.
+Nothing was changed for it.
+
 ## What it costs
 
 Simulated, `sim scenarios/slots.json --routers 200 --set floodfill_share=0.3`, with the first version: first contacts to the address took 1.44 s at the median and 2.95 at p99, against 1.11 and 1.69 to other addresses.
