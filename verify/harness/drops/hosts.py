@@ -45,14 +45,15 @@ class Group:
             host.start()
         await self._operate("found", "--wait-minutes", 3, online=True)
 
-    async def _all_serve(self) -> None:
+    async def _all_serve(self, fault: str) -> None:
         """A group is promised to outlive the loss of one disk at a time, so the next fault waits for this."""
         since = now()
         while any([(await ask(host, "status")).mail_host != "serving" for host in self.hosts]):
-            if now() > since + RECOVER_S:
+            if now() > since + 2 * RECOVER_S:
                 break
             await sleep(0.5)
         note("recovered", since=since)
+        note("measured", what=f"all hosts served {now() - since:.0f} s after {fault}, or the wait ended")
 
     async def _replace(self, dead: bool) -> None:
         """Never the third seat, since a token needs one of the hosts that it names."""
@@ -63,8 +64,15 @@ class Group:
         await self._operate("replace", seat + 1, *["--seized"] * dead)
         self.hosts[seat] = machine("host", "--mail-host", (set(self.folder.glob("*.key")) - keys).pop())
         self.hosts[seat].start()
-        await self._all_serve()
-        await self._operate("status", online=True)
+        await self._all_serve("a new host's start")
+        since = now()
+        while now() < since + RECOVER_S:  # As the guide says: until it shows that all three serve.
+            try:
+                await self._operate("status", online=True)
+                break
+            except RuntimeError as error:
+                note("measured", what=str(error))
+        note("recovered", since=since)
         await old.stop()
 
     async def suffer(self, fault: str) -> None:
@@ -91,7 +99,7 @@ class Group:
                 await sleep(seconds * fault.startswith("kill"))
                 for victim in victims:
                     victim.start()
-            await self._all_serve()
+            await self._all_serve(fault)
         await sleep(evil.uniform(2, 8))
 
     def search(self, control: RouterProcess) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from asyncio import sleep
 from collections.abc import Sequence
 
@@ -15,6 +16,7 @@ from drops.hosts import Group
 from drops.people import Person, watch_sleeper
 from router.backbone import start_relays
 
+LAST_FAULT_S = 420  # Before --stop-at, so that a run which is cut short can still be judged.
 NAMES = "ada ben cem dia eli fay gus hal ivy jon kim lou".split()
 
 
@@ -40,7 +42,10 @@ async def play() -> None:
     load += [spawn(always.session(healed.wait)) for always in (stranger, *sleepers)]
     await sleep(30)
     for fault in args.faults.split(","):
-        await group.suffer(fault)
+        if args.stop_at and time.time() > args.stop_at - LAST_FAULT_S:
+            note("checker_error", what=f"there was no time for {fault}")
+        else:
+            await group.suffer(fault)
     note("healed")
     healed.set()
     await asyncio.gather(*load)
