@@ -9,6 +9,8 @@ Written by `scripts/journal-index`.
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
+- [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
+- [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)

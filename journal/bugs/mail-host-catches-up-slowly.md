@@ -1,0 +1,25 @@
+# A busy mail host that is short of CPU takes minutes to catch up
+
+    Findings: new
+    Status: open
+    Test: verify/harness/run drops five
+
+R83 allows two minutes, and broke at d0ffd619, with seed 82001. The cores were full, and the machine's hypervisor took two fifths of their time.
+
+| plan | the host's disk | the others had | it served after |
+| --- | --- | --- | --- |
+| `five` | its own | | 28 s |
+| `five` | empty | under 30 MB | 127 s |
+| `five` | 15 s old | about 50 MB | not in 270 s. Another host was then replaced, and neither served in six more minutes |
+| `chat` | its own | 23 MB | 43 s |
+| `chat` | empty | 11 to 22 MB | 52 s and 300 s |
+| `chat` | 15 s old | 23 MB | 175 s |
+
+Meanwhile the group has no spare, so one more fault closes it. In `five` that failed 5,635 of 26,781 messages, each explicitly.
+
+A few thread dumps suggest two causes. Neither has been tested.
+
+- The empty host was checking strangers' proofs of work, one Argon2 after another, in `Copier.store`.
+- The host with the old disk was in `Copier.follow`, which ends only at a last page none of whose records has since been erased. While mail and acks arrive, that end moves.
+
+A cure for the second would stop at the place that the donor's log had reached when the round began. That changes [the argument for catching up](../../docs/protocol/store.md#catching-up), so its model must change first.
