@@ -27,3 +27,25 @@ Gaps are uniform, from half to one and a half times the mean, and count from whe
 A call lasts a whole number of steps of 10 s. Padding its bytes was left out: one letter is 2.4 kB, and to hide even ten at each call would add a fifth.
 
 A publishing `open` is refused, and not quietly made unpublished: a program that listens would wait for ever. `--socks` is refused, since each page would either wait for minutes, or be a `wake`.
+
+## What a call costs
+
+`./hollowmere lab wakes scenarios/transfers/wakes.json` has 40 real processes on four cores, with `everyday`'s delays. Eight sleep. Each message has 200 bytes, and is a letter of 2.4 kB.
+
+| | first run, 16 calls | second run, 24 calls |
+| --- | --- | --- |
+| a call with no mail, median | 83 kB | 72 kB |
+| 100 messages: median, and worst | 5.8 s, 7.8 s | 2.6 s, 4.6 s |
+
+Twenty-four calls are too few for a p99. Between the runs, a poll's first page became large, which saves two round trips. Tunnels were no longer built for the mailbox's idle address, and guards were dialled while the time was asked. Those three were not timed apart.
+The simulator gives 73 kB for a call with no mail on the same network.
+
+| | kB a call | how it is known |
+| --- | --- | --- |
+| the full directory: 90 floodfills come and 90 go, three lists of relays, and the time | 56 to 68 | `FullTableTest` |
+| saved: a destination fetches no lists of its own in a short call | about 10 | arithmetic |
+| saved: verifiers get no digests of buckets that the answer never reached | 0 to 4 | `FullTableTest` |
+| saved: a guard that is long dead is dialled ever more seldom | up to 35, after a day of `everyday`'s churn | arithmetic. No run was so long |
+
+**5 MB a day is out of this design's reach.** That is 52 kB a call, and tunnels, three lookups and three handshakes with hosts take more by themselves. Comparing the table at every second call would save only 10.
+What could be tried next: ask two hosts and hedge with the third, and resume a session with a host, so that its prekey need not be fetched.
