@@ -8,7 +8,6 @@ Written by `scripts/journal-index`.
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
 - [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
@@ -228,6 +227,7 @@ Written by `scripts/journal-index`.
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
 - [Idle streams kept newcomers out, and filled the heap](idle-streams.md)
+- [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [Imported keys that were lost before their first use were silently replaced](imported-key-lost-unnoticed.md)
 - [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)

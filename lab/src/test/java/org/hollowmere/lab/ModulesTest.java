@@ -1,11 +1,19 @@
 package org.hollowmere.lab;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.lang.reflect.Type;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Id;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +35,18 @@ class ModulesTest {
                 .should()
                 .notDependOnEachOther()
                 .check(ALL);
+    }
+
+    /** HashMap orders colliding keys only if their very class declares this. Otherwise a lookup visits them all. */
+    @Test
+    void keysThatPeersChooseAreComparableToTheirOwnKind() {
+        assertThat(ALL.that(assignableTo(Id.class).or(belongToAnyOf(Endpoint.class, Contact.class))))
+                .extracting(JavaClass::reflect)
+                .filteredOn(kind -> !kind.equals(Id.class))
+                .hasSizeGreaterThan(15)
+                .allSatisfy(kind -> assertThat(kind.getGenericInterfaces())
+                        .extracting(Type::getTypeName)
+                        .contains("java.lang.Comparable<" + kind.getName() + ">"));
     }
 
     @Test

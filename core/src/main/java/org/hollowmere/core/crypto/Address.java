@@ -8,7 +8,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /** A destination's public key: all that a sender needs to know. */
-public final class Address extends Id {
+public final class Address extends Id implements Comparable<Address> {
     public static final String SUFFIX = ".hollow";
     private static final int VERSION = 1;
     private static final int LENGTH = 56;
@@ -51,5 +51,10 @@ public final class Address extends Id {
             for (int bit = 0; bit < 8; bit++) crc = (crc << 1 ^ ((crc & 0x8000) == 0 ? 0 : 0x1021)) & 0xffff;
         }
         return crc;
+    }
+
+    @Override
+    public int compareTo(Address other) {
+        return compareBytes(other);
     }
 }

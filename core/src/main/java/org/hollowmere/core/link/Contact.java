@@ -1,5 +1,6 @@
 package org.hollowmere.core.link;
 
+import java.util.Arrays;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What is needed to dial a router. Without a current 0-RTT key, the first frame waits one round trip. */
 public record Contact(
-        RouterId id, Endpoint endpoint, @Nullable ZeroRttKey zeroRttKey) {
+        RouterId id, Endpoint endpoint, @Nullable ZeroRttKey zeroRttKey) implements Comparable<Contact> {
+
     public static final int MAX_SIZE = Id.SIZE + 19 + 1 + Id.SIZE;
 
     public static Contact read(WireReader in) throws Malformed {
@@ -26,5 +28,12 @@ public record Contact(
 
     public Contact withoutZeroRttKey() {
         return new Contact(id, endpoint, null);
+    }
+
+    /** For hash tables, as with an {@link Id}. */
+    @Override
+    public int compareTo(Contact other) {
+        return Arrays.compare(
+                write(new WireWriter()).toBytes(), other.write(new WireWriter()).toBytes());
     }
 }

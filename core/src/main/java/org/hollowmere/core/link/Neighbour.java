@@ -22,8 +22,6 @@ record Neighbour(RouterId id, Endpoint endpoint) implements Comparable<Neighbour
     @Override
     public int compareTo(Neighbour other) {
         int order = id.compareTo(other.id);
-        if (order == 0) order = Long.compare(endpoint.low(), other.endpoint.low());
-        if (order == 0) order = Long.compare(endpoint.high(), other.endpoint.high());
-        return order == 0 ? Integer.compare(endpoint.port(), other.endpoint.port()) : order;
+        return order == 0 ? endpoint.compareTo(other.endpoint) : order;
     }
 }

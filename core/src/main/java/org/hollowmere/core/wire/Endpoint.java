@@ -3,7 +3,7 @@ package org.hollowmere.core.wire;
 import org.jspecify.annotations.Nullable;
 
 /** An IP address and a UDP port. IPv4 is held in its IPv6-mapped form. {@link #toString} hides both. */
-public record Endpoint(long high, long low, int port) {
+public record Endpoint(long high, long low, int port) implements Comparable<Endpoint> {
     private static final long MAPPED = 0xffffL << 32;
 
     public static Endpoint ipv4(int address, int port) {
@@ -56,5 +56,12 @@ public record Endpoint(long high, long low, int port) {
     @Override
     public String toString() {
         return "Endpoint[hidden]";
+    }
+
+    /** For hash tables, as with an {@link Id}: one IPv6 network has many addresses with the same hash code. */
+    @Override
+    public int compareTo(Endpoint other) {
+        if (high != other.high) return Long.compare(high, other.high);
+        return low != other.low ? Long.compare(low, other.low) : Integer.compare(port, other.port);
     }
 }

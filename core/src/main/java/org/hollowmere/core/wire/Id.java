@@ -4,10 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A 32-byte identifier or key. Each kind has its own class, so that two kinds cannot be confused. {@link #toString}
- * hides the bytes, so they can leak only through a {@code reveal} method, which is easy to search for. Ids are
- * comparable, so that a hash table stays fast even when a peer chooses colliding keys.
+ * hides the bytes, so they can leak only through a {@code reveal} method, which is easy to search for.
+ *
+ * <p>Each kind must itself declare that it is comparable. Only then does a {@link java.util.HashMap} keep colliding keys in
+ * order, and so stay fast when a peer chooses them.
  */
-public abstract class Id implements Comparable<Id> {
+public abstract class Id {
     public static final int SIZE = 32;
 
     private final long first;
@@ -37,8 +39,7 @@ public abstract class Id implements Comparable<Id> {
         return first;
     }
 
-    @Override
-    public final int compareTo(Id other) {
+    protected final int compareBytes(Id other) {
         if (first != other.first) return Long.compare(first, other.first);
         if (second != other.second) return Long.compare(second, other.second);
         return third != other.third ? Long.compare(third, other.third) : Long.compare(fourth, other.fourth);
@@ -46,7 +47,7 @@ public abstract class Id implements Comparable<Id> {
 
     @Override
     public final boolean equals(@Nullable Object other) {
-        return other instanceof Id id && compareTo(id) == 0 && id.getClass() == getClass();
+        return other instanceof Id id && compareBytes(id) == 0 && id.getClass() == getClass();
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.wire.Suite;
 
 /** A newsroom's root public key. */
-public final class NewsroomId extends Id {
+public final class NewsroomId extends Id implements Comparable<NewsroomId> {
     private static final int FINGERPRINT_BYTES = 15;
 
     public NewsroomId(byte[] bytes) {
@@ -32,5 +32,10 @@ public final class NewsroomId extends Id {
     public String fingerprint() {
         String text = Base32.encode(Arrays.copyOf(Suite.hash("fingerprint", reveal()), FINGERPRINT_BYTES));
         return text.replaceAll("(.{4})(?!$)", "$1 ");
+    }
+
+    @Override
+    public int compareTo(NewsroomId other) {
+        return compareBytes(other);
     }
 }

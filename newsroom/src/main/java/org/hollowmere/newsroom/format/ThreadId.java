@@ -7,7 +7,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.store.wire.Suite;
 
 /** The hash of a thread's {@link ThreadKeys}. Hosts never see it. */
-public final class ThreadId extends Id {
+public final class ThreadId extends Id implements Comparable<ThreadId> {
     private static final int WORDS = 3;
 
     public ThreadId(byte[] bytes) {
@@ -20,5 +20,10 @@ public final class ThreadId extends Id {
         return IntStream.range(0, WORDS)
                 .mapToObj(i -> Words.ALL.get(Bytes.u16(hash, 2 * i) % Words.ALL.size()))
                 .collect(Collectors.joining("-"));
+    }
+
+    @Override
+    public int compareTo(ThreadId other) {
+        return compareBytes(other);
     }
 }

@@ -7,7 +7,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.store.wire.Suite;
 
 /** The public key of a group's root key, which signs hosts into seats. */
-public final class GroupId extends Id {
+public final class GroupId extends Id implements Comparable<GroupId> {
     public GroupId(byte[] bytes) {
         super(bytes);
     }
@@ -18,5 +18,10 @@ public final class GroupId extends Id {
 
     public static GroupId read(WireReader in) throws Malformed {
         return new GroupId(in.bytes(SIZE));
+    }
+
+    @Override
+    public int compareTo(GroupId other) {
+        return compareBytes(other);
     }
 }

@@ -7,7 +7,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
 /** A label that records share: the box that they are listed in, or the account that they are charged to. */
-public final class Tag extends Id {
+public final class Tag extends Id implements Comparable<Tag> {
     public Tag(byte[] bytes) {
         super(bytes);
     }
@@ -19,5 +19,10 @@ public final class Tag extends Id {
 
     public static Tag read(WireReader in) throws Malformed {
         return new Tag(in.bytes(SIZE));
+    }
+
+    @Override
+    public int compareTo(Tag other) {
+        return compareBytes(other);
     }
 }

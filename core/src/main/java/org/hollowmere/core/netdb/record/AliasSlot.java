@@ -6,7 +6,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 
 /** The key under which an alias is stored on one day. Deriving it, or reading its entries, requires the alias. */
-public final class AliasSlot extends Id {
+public final class AliasSlot extends Id implements Comparable<AliasSlot> {
     /** The most entries that a floodfill keeps in one slot, and so that a reply holds. */
     public static final int MAX_ENTRIES = 16;
 
@@ -22,7 +22,7 @@ public final class AliasSlot extends Id {
      * An address encrypted with a one-time pad. It needs no signature: an alias has one correct entry a day, whoever
      * stores it, and the reader verifies that by hashing the address.
      */
-    public static final class Entry extends Id {
+    public static final class Entry extends Id implements Comparable<Entry> {
         public Entry(byte[] bytes) {
             super(bytes);
         }
@@ -41,5 +41,15 @@ public final class AliasSlot extends Id {
             for (int i = 0; i < bytes.length; i++) bytes[i] ^= pad[i];
             return bytes;
         }
+
+        @Override
+        public int compareTo(Entry other) {
+            return compareBytes(other);
+        }
+    }
+
+    @Override
+    public int compareTo(AliasSlot other) {
+        return compareBytes(other);
     }
 }

@@ -10,7 +10,7 @@ import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.wire.Suite;
 
 /** The public key by which hosts know a drop: its owner's address, blinded. It names the drop's boxes and records. */
-public final class DropKey extends Id {
+public final class DropKey extends Id implements Comparable<DropKey> {
     /** A name begins with one of these in ASCII, so that a host can tell from the name alone who may see what it names. */
     private static final String ANY = "drop";
 
@@ -82,5 +82,10 @@ public final class DropKey extends Id {
 
     private static boolean has(Id name, String prefix) {
         return Arrays.equals(name.reveal(), renamed(name.reveal(), prefix));
+    }
+
+    @Override
+    public int compareTo(DropKey other) {
+        return compareBytes(other);
     }
 }
