@@ -105,13 +105,9 @@ public final class LookupClient {
     }
 
     public void onNack(long target, Nack nack) {
-        if (nack == Nack.UNKNOWN || nack == Nack.DELAYED) return;
+        if (nack != Nack.UNREACHABLE && nack != Nack.STALLED) return;
         tunnelRpc.onSilent(target);
         for (Pending lookup : pending.values()) lookup.search.onUnreachable(target);
-    }
-
-    public void onTunnelsChanged() {
-        for (Pending lookup : pending.values()) lookup.search.onTunnelsChanged();
     }
 
     public void close() {

@@ -92,7 +92,6 @@ final class LossDetector {
     private long countedAt;
     private int timeouts;
     private int round;
-    private boolean retrying;
 
     /** The retry budget was empty, so this round's datagrams get the longest timeout. */
     private boolean overBudget;
@@ -124,11 +123,6 @@ final class LossDetector {
     /** What it keeps that no message pays for: the spare records, and fragments of messages that have their receipts. */
     int spareEntries() {
         return Math.min(sent.size(), SPARE_RECORDS) + settledSlices;
-    }
-
-    /** Whether it has given up on a route since the last answer. */
-    boolean isRetrying() {
-        return retrying;
     }
 
     /** The number of consecutive timeouts. */
@@ -210,7 +204,6 @@ final class LossDetector {
         }
         if (answered) {
             timeouts = 0;
-            retrying = false;
             overBudget = false;
         }
         long overdue = now - (peerAsksAgain ? CROSSING_MILLIS : timeoutMillis());
@@ -256,7 +249,6 @@ final class LossDetector {
     boolean giveUpOn(Predicate<Route> dead) {
         int before = awaited;
         for (Sent datagram : sent) if (datagram.awaited && dead.test(datagram.route)) lose(datagram);
-        retrying |= awaited < before;
         return awaited < before;
     }
 

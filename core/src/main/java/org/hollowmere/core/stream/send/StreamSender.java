@@ -55,9 +55,6 @@ public final class StreamSender implements Sender {
     /** A transfer that has given way spreads what is left over the last so much of its time. */
     private static final long CATCH_UP_MILLIS = 20_000;
 
-    /** A stalled relay still has the last copy, and may have stalled only because its line is full. */
-    private static final long STALLED_BACKOFF_MILLIS = 1_000;
-
     /** The 45 s of promise 4, and time to make up for a miss. */
     private static final long JUST_STARTED_MILLIS = 60_000;
 
@@ -282,7 +279,8 @@ public final class StreamSender implements Sender {
         boolean news = routes.onLookedUp(drawn) && newer;
         // An idle stream's probes are so far apart that the strikes against its old route may have lapsed.
         if (news && lossDetector.timeouts() > 0 && sendBuffer.isEmpty()) routes.forgetPreferred();
-        if (outgrown || (news && lossDetector.isRetrying())) writer.repeatHandshakeIf(lossDetector.giveUpOn(_ -> true));
+        if (outgrown || (news && lossDetector.timeouts() > 0))
+            writer.repeatHandshakeIf(lossDetector.giveUpOn(_ -> true));
     }
 
     /** The peer's word replaces the leases that were looked up. But those may be the only ones that still work. */
@@ -371,10 +369,10 @@ public final class StreamSender implements Sender {
                 case DELAYED, BUSY -> onQueueAtGateway(route, nack == Nack.BUSY, waitMillis);
                 case UNKNOWN, UNREACHABLE -> {
                     if (route.inFlight > 0) flow().onGone(route.tunnel, route.lease);
-                    onDeadLease(route, MIN_BACKOFF_MILLIS);
+                    onDeadLease(route);
                 }
                 case STALLED -> {
-                    if (!env.load().isCongested()) onDeadLease(route, STALLED_BACKOFF_MILLIS);
+                    if (!env.load().isCongested()) onDeadLease(route);
                 }
             }
         }
@@ -409,8 +407,8 @@ public final class StreamSender implements Sender {
         initPacer.onGatewayBusy();
     }
 
-    private void onDeadLease(Route route, long leastBackoff) {
-        long backoff = Math.max(leastBackoff, MIN_BACKOFF_MILLIS << route.strikes(env.now()));
+    private void onDeadLease(Route route) {
+        long backoff = MIN_BACKOFF_MILLIS << route.strikes(env.now());
         route.backOff(env.now(), env.random().nextLong(backoff, 2 * backoff));
         // A peer that has been silent for longer will ask again, or has gone.
         if (lossDetector.takeBackAnswer(route::equals) && probeTimer.silentMillis() < SendScheduler.NACK_MILLIS)

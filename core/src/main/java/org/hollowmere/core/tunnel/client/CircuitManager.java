@@ -222,11 +222,6 @@ public final class CircuitManager {
         return all.stream().filter(Circuit::isBuilding).count();
     }
 
-    /** Whether this router is listed, so that anyone can learn its address. */
-    boolean isPublic() {
-        return selector.policy().exposure() == null;
-    }
-
     boolean isUplinkFull() {
         return links.busyMillis() > CoDel.INTERVAL_MILLIS;
     }

@@ -53,11 +53,6 @@ public final class CongestionState {
         onOverdue();
     }
 
-    /** A tunnel is being replaced because it has stalled or is slow, or a hop has asked for that. */
-    void onTunnelFailing() {
-        failedAt = timers.now();
-    }
-
     /** An answer has not come in time. Behind the longest queues none comes at all, so none can be measured as late. */
     public void onOverdue() {
         lateAnswerAt = timers.now();

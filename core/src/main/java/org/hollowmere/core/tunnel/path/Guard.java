@@ -100,10 +100,6 @@ public final class Guard {
         return link;
     }
 
-    boolean isStalled() {
-        return link != null && link.isAlive() && link.isSuspected();
-    }
-
     boolean isDown() {
         if (down && link != null && link.isAlive() && link.isProven()) {
             down = false;
