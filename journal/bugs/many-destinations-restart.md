@@ -152,3 +152,4 @@ At ccc01354 (seed 52201), which has every cure above, **all eight took 57 to 70 
 **It has become slower on real processes.** `two-cores` with seed 52301, side by side, once each: the slowest restart took 30.4 s at `179b17f6`, 36.3 s at `cf72fa38`, and 44.2 s at `d44848da`.
 
 **And quicker again.** With [the pacer making up for every late turn, and the cap on shedding](real-outage-is-slow.md), the slowest of 16 restarts on that seed took 25.7 s, in one run on a busy machine.
+With [lateness](../decisions/lateness.md) too, the first eight draws of `scenarios/open/starved.json` take 16 to 26 s, where 25 would pass. So one in eight still misses.

@@ -1,8 +1,7 @@
 # The tail in outages
 
-**The faults below are mended. The options are not in the tree.** Their code is `e7c05366^..8f61c1f4`, which the history holds but which was not applied, and "kept" means kept there.
-A hostile hop that stalls a tunnel would draw two to five new middle hops in place of one or two, and what that gives a search for guards has not been measured. The third tunnel can date an address's traffic,
-conflicts with [the cure for such a leak](../bugs/leases-date-a-transfer.md), and like several options has no test of its own.
+**The faults below are mended. The options are not in the tree, apart from the cap on shedding, and nor is [a second version of them](#a-second-version).** Their first code is `e7c05366^..8f61c1f4`, and "kept" in the tables means kept there.
+It was not applied. A hostile hop that stalled a tunnel would have drawn two to five new middle hops, and a third published tunnel [can date an address's traffic](../bugs/leases-date-a-transfer.md).
 
 2027-01-08. Simulated with stand-in cryptography.
 
@@ -93,6 +92,63 @@ As finally written, on seed 3 and with other work of the same day, the kill had 
 
 The whole of `sim scenarios/outage.json --routers 100 --crypto stand-in`, on seeds 9101 to 9103, which were not tuned on, has a p99 of 1.2, 1.12 and 1.02 times the floor, and no failure. Without the options it has 1.35, 1.3, 1.15.
 The tail grows with the network, and the whole scenario was not run at a larger size or on real processes.
+
+## A second version
+
+Its code is the commit "Try a repair that hurries only when a pool has lost every tunnel", which the next one reverts. Three things stand in its way:
+
+1. It still costs starved restarts about a second, and the part that does so was not found.
+2. `FastTransferTest.aHiddenAddressBuildsNothingForATransferThatItsPublishedTunnelsCarry` fails, with four paths too many. By reading, those are the spares, which a pool that hides its transfers must not have.
+3. `OverloadedRestartTest` was not run to its end with it.
+
+- **A pool hurries only when all of its tunnels in one direction have failed.** That is a quarter of the pools in an outage, and not three quarters, and an attacker must be in both tunnels.
+- **A popular pool has unpublished spares** in place of a third lease, and only on a router whose address is public. Such a router also avoids a guard that has stalled.
+- A hop says whether it is shedding when it answers a build, and not when it accepts it. Its request to leave could fall between the two, and was then lost.
+- The quicker lookups, the rest for a stalled lease and the own turns in bytes are as above.
+
+`outage` cut down to 80 s, with the kill after 27 s (back after 8) and the narrowing after 66, run alternately with and without all of this. The simulated runs had ten hot destinations. Runs stopped 6 s after the traffic.
+
+| slow messages | after the kill | after the narrowing |
+| --- | --- | --- |
+| 180 simulated routers, the sum of 21 seeds | 5,605, then 3,666; fewer on all 21 | 11,530, then 8,453; fewer on 20 |
+| 100 real routers on 24 cores, seeds 6101 to 6103 | 111, 115, 81, then 88, 82, 69 | 44, 181, 425, then 12, 195, 105 |
+
+It made about 6% more builds and 1% more packets. The new parts were not measured apart. On one seed among 220 routers, the first three together took the kill from 276 to 184, and the narrowing from 249 to 293.
+"Try ways to repair tunnels sooner, each behind a switch" has them, and two that were never run: a shedding relay that refuses at once, and short retries on two routes.
+
+**Two parts of what was measured were then left out, for promise 4.** These are means over eight draws of `scenarios/open/starved.json`.
+
+| restarts, s | median | slowest |
+| --- | --- | --- |
+| without any of it | 12.7 | 20.8 |
+| as measured above | 13.8 | 25.3 |
+| less the longer silence before a train, and the quick second train | 13.7 | 21.3 |
+| less the changes to lookups and streams too | 13.6 | 21.4 |
+
+The trains had been worth about a tenth after a narrowing. The other part made a pool whose tunnels had all stalled refuse shedding relays four times before it took one. Leaving that out changed none of these draws.
+
+**What it gives a search for guards.** In `HurriedRepairTest`, hostile relays hold still until they are in both of a hidden address's tunnels, and then fail every one that they are in. These are from 300 expiries, and one run each.
+
+| hostile relays, of 30 | 1 | 3 | 6 |
+| --- | --- | --- | --- |
+| tunnels that served, each of which needs a path anyway | 300 | 315 | 352 |
+| paths drawn | 307 | 347 | 390 |
+
+So it shows guards to at most a ninth more middle hops. An attacker who can stall all of a pool's tunnels from outside was not measured; it gets four to six paths at a time in place of two to four.
+
+**Against `179b17f6`**, on real processes, alternately on seeds 7701 to 7703, with three networks side by side on a quiet machine. The new side is this second version as committed, with [lateness](lateness.md). Messages to or from a killed router are left out.
+
+| slow messages | `179b17f6` | new |
+| --- | --- | --- |
+| the short `outage`, 100 routers on 16 cores: the kill | 58, 122, 375 | 42, 21, void |
+| its narrowing | 307, 100, 264 | **486, 235**, void |
+| a third of 60 killed at ten times the load, on 13 cores, of about 15,000 | 955, 876, 194 | 379, 698, 35 |
+| of those, not delivered by the end | 18, 0, 0 | 0, 0, 0 |
+| a fifth of 54 killed, on 3 cores, of about 1,200 | 9, 73, 128 | 20, 21, 70 |
+
+In the void run no router used any CPU or began a build, so they probably never started. Its logs were not kept, and the cause is unknown.
+**The narrowing was worse than at `179b17f6` in both runs**, and that was not traced. The whole of `outage` allows about 600 slow messages at this size. The five short runs of either version had 100 to 528, and the three without any had 155 to 506.
+That suggests that the target is met at 100 routers, but the short form has less traffic at the kill, and the whole scenario was not run.
 
 ## Wrong guesses
 
