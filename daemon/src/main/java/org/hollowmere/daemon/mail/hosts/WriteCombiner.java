@@ -145,6 +145,8 @@ final class WriteCombiner {
     }
 
     private long dueAt() {
+        // Nothing is known before the first answer, and after a restart all that has waited arrives at once.
+        if (roundTrip == 0 && inFlight > 0) return lastSentAt + 2 * leastRoundTrip;
         if (!isCongested()) return inFlight == 0 ? lastEndedAt : lastSentAt + roundTrip / REQUESTS_PER_ROUND_TRIP;
         // The pause is for the next writes of those that the last request has just answered.
         return inFlight == 0 ? lastEndedAt + JITTER_NANOS : lastSentAt + 2 * roundTrip;
