@@ -12,7 +12,6 @@ Written by `scripts/journal-index`.
 - [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
@@ -369,6 +368,7 @@ Written by `scripts/journal-index`.
 - [`desk recover` let a removed journalist erase the desk that stays](recover-follows-links.md)
 - [`desk recover` did not retry what an earlier version had passed over](recover-skips-earlier-items.md)
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
+- [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
 - [A refused `open` left a mailbox that kept a working one offline](refused-open-leaves-a-mailbox.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)

@@ -28,3 +28,5 @@ On three cores both plans now keep every promise, on seeds 27011 and 31047. For 
 
 **What is left.** With 19 JVMs on half a core, the estimate stays above 1,700 kbit/s, but R11, R13 and R14 still break: 69 of 642 healthy messages failed in `bridges`, and 447 of 2,011 in `bridged-restarts`. On one core, with seed 31047, the latter lost 41 of 2,155 before any fault.
 Those that were traced waited behind messages of 20 kB or more, in their stream's congestion control. No run without bridges was starved as much, so it is not known whether bridges have a part in it. Nor were the starved runs repeated after the day's later changes.
+
+Two causes that have nothing to do with bridges [were mended later](refusals-without-a-surge.md), and fit what was traced here: late turns narrowed every relay's line, and long messages stalled behind a shut window. The starved runs have not been repeated, so this stays open.

@@ -19,3 +19,6 @@ With the plan's restarts left out, R45 is kept, though only just. With them, the
 One case was traced, on a draft of the next admission: two such writes had no answer for 30 s, and the destination was held back by `relays` throughout, while its short calls took under a second. So the window for transfers seems to recover too slowly. Short mail was not held up.
 
 **To try.** Give a destination's conversations the router's line before other destinations' transfers. Send one copy, and let that host pass it on.
+
+**Since then** the first has been built, and [a burst no longer stalls](../decisions/conversations-before-transfers.md#long-messages-in-a-busy-network) (`TransferPacingTest`). What is left of R45 is in [the other bug](surge-fails-ordinary-messages.md#traced-and-mostly-cured).
+A destination that sends nothing but long messages, as the sender of a large drop does, still waits while queues are being reported.

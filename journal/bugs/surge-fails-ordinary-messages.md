@@ -28,3 +28,20 @@ A copy of the plan in virtual time, without restarts, floodfills' work or real m
 
 **[Later checks](../reviews/promise-checks.md)** ran this plan among six others on six saturated cores. At cf72fa38 (seed 52101), 529 of 2,354 failed, 270 by timeout.
 At ccc01354 (seed 52201), with the stricter admission, **1,346 of 3,656** did: 679 with `no_capacity`, 337 by timeout, 306 with `peer_full` and 24 with `stream_closed`. That run was [failing before the surge](refusals-without-a-surge.md).
+
+## Traced, and mostly cured
+
+[The decision](../decisions/conversations-before-transfers.md) has the causes, and `SurgeTest` the plan in virtual time. The first thing to try above gained nothing. These are real processes, each seed once:
+
+| code | cores for each network | seeds | R45 | slowest restart, s |
+| --- | --- | --- | --- | --- |
+| before | 4 | 61001 | **34 of 2,724** | 15 |
+| a first draft | 1.5 | 61010, 61011 | **33 of 2,412**; kept | 20; 23 |
+| transfers keep pace with short messages | 2 | 61020 to 61023 | kept; kept; **41 of 2,617**; kept | 21; **48**; 31; 30 |
+| and short messages earn pages. The surge was cut to 60 s | 2 | 61021, 61022 | kept; kept | 25; 22 |
+
+The old code was not run on so few cores that day, so the rows do not compare well. One stream of 30 messages is enough to break R45.
+
+- 61010 also ended with 597 confirmed messages unread, which breaks R22 and R4. Pages were still arriving, half a minute apart. The next row's change is the cure.
+- **The restart of 48 s breaks promise 4.** It was a mailbox with an empty disk. That run had no trace, but in the last row's, such a mailbox sent each of its first writes as a request of its own, since none had been answered yet. They now share one.
+  It also opens nine streams at once, and reads the same two pages of 12 kB from all three hosts. That is left.

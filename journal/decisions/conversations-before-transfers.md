@@ -71,3 +71,19 @@ It is kept for pages of up to 64 KiB, together with the last. Beside the ordinar
 - An allowance that falls with the queue and not its square could not fill a long, wide path.
 
 The losers were switches in a working copy, and were not committed.
+`SurgeTest` is a smaller copy, without restarts or late turns. Its 99th percentile is 6 s, and 19 with the old windows and admission.
+
+## What it costs elsewhere
+
+Simulated, seed 71, one run each. The commands are [the earlier ones](one-controller.md#the-runs), but with the scenarios' own events.
+
+| | before | after |
+| --- | --- | --- |
+| narrow: p99, ms | 3,888 | 3,850 |
+| outage: p99; p99.9 | **2,706; 6,780** | 2,951; 10,564 |
+| overload: failed; p99 | 114; 30,878 | **43; 28,049** |
+| restarts: the slowest of 30 draws, on two drafts | | 36 s |
+
+In `outage`, more of the slowest messages had lost a live tunnel. Doubling past a report was wrongly blamed: limited to reports that came while the window was idle, the p99 was 2,952.
+
+**It is not simpler.** The aim was fewer constants and lines, and the controller has gained about 160 lines and three constants.

@@ -9,7 +9,7 @@ Nothing was found that gives a wrong outcome, or lets memory grow. All of these 
 | what | shown by |
 | --- | --- |
 | A line serves tunnels in turn, so a slow transfer meets no queue and never gives way. Seventy of them take most of the line | `longMessagesWaitWhileOthersQueueForTheRoutersLine…` |
-| Transfers and conversations settled at the same queue, since the allowance is only a floor | Measured only |
+| Transfers and conversations settled at the same queue, since the allowance is only a floor | `SurgeTest`, with the others |
 | A page's lane followed a decaying meter, so one that was held for 20 s became a conversation. Each newcomer also had two free | `amongLastingQueuesANewcomersPageWaits…` |
 | An idle window falls to its least at any report, and admission asks it before anything may use it. A destination's own short messages so kept its long ones out | `aBurstOfLongMessagesAmongManyShortOnesDoesNotStall` |
 | One report held a long message back for up to half a minute | `TransferPacingTest`, restored |

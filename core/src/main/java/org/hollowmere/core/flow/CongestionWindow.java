@@ -92,7 +92,7 @@ public final class CongestionWindow {
             measuredAt = timers.now();
             recover();
             // A queue that is longer than the whole round trip has gone, or never was.
-            boolean doubles = timers.now() >= quietAt || size < allowance || roundTripMillis() < lastReportedMillis;
+            boolean doubles = timers.now() >= quietAt || size < allowance || roundTripMillis() < claimedMillis;
             if (2 * inFlight >= size) size += Math.min(bytes, size) * (doubles ? 1 : isPaced() ? GROWTH / 2 : GROWTH);
             release();
         }
@@ -113,7 +113,10 @@ public final class CongestionWindow {
     private double size;
     private long inFlight;
     private double allowance;
-    private long lastReportedMillis;
+
+    /** The last report, if no round trip was being measured to check it by. */
+    private long claimedMillis;
+
     private boolean awaited;
 
     /** What was in use at this round trip's first report. Later ones start from it too, so that they do not add up. */
@@ -171,11 +174,11 @@ public final class CongestionWindow {
     public void onQueue(long reportedMillis, long tunnelMillis) {
         if (terms.wide && reportedMillis <= WIDE_BURST_MILLIS) return;
         expire();
-        lastReportedMillis = reportedMillis;
         // A tunnel that was built among queues has never been timed without them.
         long idle = Math.min(tunnelMillis, USUAL_ROUND_TRIP_MILLIS / 2);
-        if (measuredAt < timers.now() - QUIET_AFTER_MILLIS)
-            roundTrip.start((float) (2 * idle + Math.min(reportedMillis, USUAL_ROUND_TRIP_MILLIS)), 0);
+        boolean isMeasured = measuredAt >= timers.now() - QUIET_AFTER_MILLIS;
+        claimedMillis = isMeasured ? 0 : reportedMillis;
+        if (!isMeasured) roundTrip.start((float) (2 * idle + Math.min(reportedMillis, USUAL_ROUND_TRIP_MILLIS)), 0);
         Flight oldest = oldestFirst.peek();
         double away = Math.max(roundTripMillis(), oldest == null ? 0 : (double) (timers.now() - oldest.sentAt));
         double queuing = Math.max(CoDel.TARGET_MILLIS, away - idle);
@@ -209,7 +212,7 @@ public final class CongestionWindow {
     /** A gateway had no room for a datagram. A paced sender that is also getting some through is only just too fast. */
     public void onDropped() {
         allowance = 0;
-        lastReportedMillis = 0;
+        claimedMillis = 0;
         boolean nearlyRight = isPaced() && timers.now() < measuredAt + (long) roundTripMillis();
         shrinkTo(nearlyRight ? inUse(size) * SLIGHT_DECREASE : inUse(LEAST_BEFORE_A_DROP) * DECREASE);
     }
