@@ -18,6 +18,15 @@ record AddressBook(Database database) {
     private static final String SELECT =
             "SELECT id, key, coalesce(name, '" + STRANGER + "' || id) AS shown, card, blocked FROM contact ";
 
+    private static final String UNSOLICITED = "name IS NULL AND contact.id NOT IN (SELECT person FROM delivery)";
+
+    /** What a contact or a message counts for, besides its content. */
+    static final int ROW_BYTES = 4096;
+
+    static boolean isUnnamed(Contact contact) {
+        return contact.name().startsWith(STRANGER);
+    }
+
     static String normalise(String name) {
         return Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     }
@@ -53,6 +62,22 @@ record AddressBook(Database database) {
 
     Optional<Contact> withKey(String key) throws IOException {
         return database.first(SELECT + "WHERE key = ?", AddressBook::read, key);
+    }
+
+    /** Whether the owner has neither named them, nor written to them. */
+    boolean isUnsolicited(String address) throws IOException {
+        return database.number("SELECT count(*) FROM contact WHERE key = ? AND NOT (" + UNSOLICITED + ")", address)
+                == 0;
+    }
+
+    /** What all such people take in the file. */
+    long unsolicitedBytes() throws IOException {
+        return database.number(
+                "WITH them AS (SELECT id FROM contact WHERE " + UNSOLICITED
+                        + ") SELECT ?1 * (SELECT count(*) FROM them)"
+                        + " + total(?1 + octet_length(text) + (SELECT total(length(data)) FROM part WHERE part.message = message.id))"
+                        + " FROM message WHERE sender IN them",
+                ROW_BYTES);
     }
 
     /** Adds it without a name, unless it is known. */
@@ -107,11 +132,11 @@ record AddressBook(Database database) {
         database.update("DELETE FROM member WHERE of_group = ? AND person = ?", group.id(), person.id());
     }
 
-    /** Someone who is in a group, or has written to one, stays as a stranger. */
+    /** Someone who is blocked, is in a group, or has written to one, stays as a stranger. */
     void forget(Contact contact) throws IOException {
         database.update("UPDATE contact SET name = NULL WHERE id = ?", contact.id());
         database.update(
-                "DELETE FROM contact WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM member WHERE person = ?1)"
+                "DELETE FROM contact WHERE id = ?1 AND NOT blocked AND NOT EXISTS (SELECT 1 FROM member WHERE person = ?1)"
                         + " AND NOT EXISTS (SELECT 1 FROM message WHERE sender = ?1)"
                         + " AND NOT EXISTS (SELECT 1 FROM delivery WHERE person = ?1)",
                 contact.id());

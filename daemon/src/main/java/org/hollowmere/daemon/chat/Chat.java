@@ -50,6 +50,7 @@ public final class Chat {
     private final Connection connection;
     private final Commands commands;
     private final Transcript transcript;
+    private final StrangerQuota strangers;
     private @Nullable Sender sender;
     private @Nullable Problem offline;
     private boolean inputEnded;
@@ -63,6 +64,7 @@ public final class Chat {
         connection = new Connection(account, loop, handler);
         commands = new Commands(file, screen, files, handler);
         transcript = new Transcript(file);
+        strangers = new StrangerQuota(file.book);
     }
 
     /** Returns when the user quits, or when a script's messages are all stored. */
@@ -141,6 +143,7 @@ public final class Chat {
     }
 
     private void showUnread() throws IOException, Problem {
+        if (!screen.showsMail()) return;
         for (var page = file.history.unread(PAGE); !page.isEmpty(); page = file.history.unread(PAGE)) {
             for (History.Message message : page) screen.show(transcript.describe(message));
             file.history.markReadThrough(page.getLast());
@@ -176,6 +179,7 @@ public final class Chat {
             offline = null;
             var opened = new Sender(file, router, loop, this);
             sender = opened;
+            strangers.beginConnection();
             if (known.isEmpty()) begin();
             opened.sendWaiting();
             endIfDone();
@@ -183,12 +187,16 @@ public final class Chat {
 
         @Override
         public void onEvents(Client router, List<Connection.Arrival> batch) throws IOException, Problem {
-            Sender current = Objects.requireNonNull(sender);
+            Sender current = sender;
+            if (current == null) return; // That connection is being replaced, and the next is given the mail again.
+            boolean hadRoom = !strangers.hasDeferred();
+            strangers.beginBatch();
             var toAcknowledge = new LinkedHashMap<String, Long>();
             file.database.transaction(() -> {
                 for (Connection.Arrival arrival : batch) {
                     switch (arrival.event()) {
                         case Event.Message message -> {
+                            if (!strangers.admits(message.from())) continue;
                             new Receiver(file).receive(message, arrival.replyTo(), arrival.followsGap());
                             toAcknowledge.put(message.stream(), message.seq());
                         }
@@ -203,6 +211,7 @@ public final class Chat {
             });
             toAcknowledge.forEach((stream, seq) -> acknowledge(router, stream, seq));
             showUnread();
+            if (hadRoom && strangers.hasDeferred()) screen.note(StrangerQuota.FULL);
             current.sendWaiting();
             loop.post(Chat.this::endIfDone);
         }
@@ -215,6 +224,19 @@ public final class Chat {
                         acksAwaited--;
                         endIfDone();
                     }));
+        }
+
+        @Override
+        public void onAsleep() throws Problem {
+            screen.note(
+                    "The router is asleep, so this waits for its next call. To call now, type /now or run `hollowmere wake`.");
+        }
+
+        @Override
+        public void onErased() throws IOException {
+            if (sender == null || !sender.hasOfferedErased()) return;
+            sender = null;
+            connection.reopen();
         }
 
         @Override

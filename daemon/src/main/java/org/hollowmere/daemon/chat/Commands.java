@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.attachment.LocalFile;
 import org.hollowmere.newsroom.attachment.SavedFiles;
@@ -38,12 +41,22 @@ final class Commands {
             Begin a text that starts with a slash with two.""";
 
     private static final Pattern SPACES = Pattern.compile("(?U)\\s+");
+    private static final Pattern UNSEEN_START = Pattern.compile("(?U)^[\\s\\p{Cf}]+");
+    private static final Set<String> VERBS = Pattern.compile("/[a-z]+")
+            .matcher(HELP)
+            .results()
+            .map(MatchResult::group)
+            .collect(Collectors.toSet());
+    private static final Set<String> CHOOSING = Set.of("/add", "/to", "/group");
     private static final int LONGEST_CARD_FILE = 64 << 10;
     private static final int USUAL_HISTORY = 20;
 
     /** What the rest of the chat does for commands. */
     interface Actions {
         void sendNow() throws IOException;
+
+        /** Takes back from the router what it has not sent of messages that have been erased. */
+        void onErased() throws IOException;
 
         void quit() throws IOException, Problem;
     }
@@ -67,17 +80,37 @@ final class Commands {
 
     void execute(String line) throws IOException, Problem {
         if (line.isBlank()) return;
-        // Of what is pasted as several lines, only a wrapped card is meant as a command.
-        if (!line.matches("(?i)/[^\\n]*|/add\\s(?s:.*)") || line.startsWith("//")) {
-            say(line.matches("//[^\\n]*") ? line.substring(1) : line);
-            return;
+        // A command that is taken for a text goes to the chosen person, and so do the lines that were meant for
+        // another.
+        String visible = UNSEEN_START.matcher(line).replaceFirst("").stripTrailing();
+        boolean isOneLine = !visible.contains("\n");
+        String verb = verbOf(visible);
+        boolean isCommand = isOneLine ? line.startsWith("/") || VERBS.contains(verb) : CHOOSING.contains(verb);
+        if (line.startsWith("//")) {
+            say(isOneLine || CHOOSING.contains(verbOf(line.substring(1))) ? line.substring(1) : line);
+        } else if (!isCommand) {
+            say(line);
+        } else if (isOneLine || verb.equals("/add")) { // A card may be wrapped.
+            carryOut(visible);
+        } else {
+            setChosen(null);
+            throw new Problem(
+                    "Those lines begin with a command, so nothing was sent.",
+                    "Type the command by itself, or begin a text with two slashes.");
         }
+    }
+
+    private static String verbOf(String line) {
+        return Words.of(line).first.toLowerCase(Locale.ROOT);
+    }
+
+    private void carryOut(String line) throws IOException, Problem {
         Words command = Words.of(line);
         String rest = command.rest;
         Words arguments = Words.of(rest);
-        String verb = command.first.toLowerCase(Locale.ROOT);
+        String verb = verbOf(line);
         // If these fail, the next line must not go to whoever was chosen before.
-        if (Set.of("/add", "/to", "/group").contains(verb)) setChosen(null);
+        if (CHOOSING.contains(verb)) setChosen(null);
         switch (verb) {
             case "/card" ->
                 screen.show(
@@ -133,7 +166,15 @@ final class Commands {
         Card card = card(cardOrFile);
         if (card.address().equals(file.book.ownCard().orElseThrow().address()))
             throw new Problem("That is your own card.", "Ask for theirs, which /card shows them.");
-        file.book.add(freeName(name, card.address(), false), card);
+        String free = freeName(name, card.address(), false);
+        // Whoever passes off a contact's card as their own must not get that contact's words shown under their name.
+        Optional<Contact> known = file.book
+                .withKey(card.address())
+                .filter(it -> !AddressBook.isUnnamed(it) && !it.name().equals(free));
+        if (known.isPresent())
+            throw new Problem(
+                    "That is the card of " + known.get().name() + ".", "If you mean the same person, use /rename.");
+        file.book.add(free, card);
         choose(name);
         screen.show(transcript.describe(chosen()));
     }
@@ -174,11 +215,18 @@ final class Commands {
             file.book.forget(contact);
         });
         if (chosen != null && chosen.id() == contact.id()) setChosen(null);
-        screen.show("Erased " + contact.name() + ", and your messages with them.");
+        actions.onErased();
+        String rest = file.book
+                .withKey(contact.key())
+                .map(it -> " Their address stays, as " + it.name()
+                        + (it.blocked() ? ", who is blocked." : ", for a group's sake."))
+                .orElse("");
+        screen.show("Erased " + contact.name() + ", and your messages with them." + rest);
     }
 
     private void delete(History.Message message) throws IOException, Problem {
         file.database.transaction(() -> file.history.erase(message));
+        actions.onErased();
         screen.show("Erased [" + message.id() + "] here. A copy that has left cannot be called back.");
     }
 

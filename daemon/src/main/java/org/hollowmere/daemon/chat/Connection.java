@@ -31,6 +31,8 @@ final class Connection implements AutoCloseable {
 
         void onEvents(Client router, List<Arrival> batch) throws IOException, Problem;
 
+        void onAsleep() throws Problem;
+
         /** It will try again. */
         void onOffline(Problem why) throws IOException, Problem;
     }
@@ -41,7 +43,11 @@ final class Connection implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().name("chat-connection").daemon().unstarted(this::run);
     private volatile @Nullable Client current;
+    private volatile boolean isOpen;
     private volatile boolean wakeWanted;
+
+    /** From {@link #reopen} until the next opening. */
+    private volatile boolean isReopening;
 
     Connection(Chat.Account account, EventLoop loop, Listener listener) {
         this.account = account;
@@ -60,6 +66,24 @@ final class Connection implements AutoCloseable {
         if (router == null) return;
         wakeWanted = false;
         var _ = router.wake();
+        if (!isOpen && !Thread.currentThread().equals(thread)) Thread.startVirtualThread(this::wakeBesideOpening);
+    }
+
+    /** Ends the connection and makes another, which is the only way to take back sends that wait at the router. */
+    void reopen() throws IOException {
+        isReopening = true;
+        isOpen = false;
+        Client router = current;
+        if (router != null) router.close();
+    }
+
+    /** A request behind an opening would wait, with it, for the very call that it asks for. */
+    private void wakeBesideOpening() {
+        try (Client router = Client.connect(account.data())) {
+            Client.await(router.wake());
+        } catch (IOException _) {
+            wakeWanted = true;
+        }
     }
 
     @Override
@@ -73,6 +97,7 @@ final class Connection implements AutoCloseable {
         try {
             while (!loop.hasEnded()) {
                 EventLoop.Task ending = connectOnce();
+                isOpen = false;
                 current = null;
                 loop.call(ending);
                 Thread.sleep(PAUSE);
@@ -83,10 +108,14 @@ final class Connection implements AutoCloseable {
     }
 
     private EventLoop.Task connectOnce() {
+        boolean wasOpen = false;
         try (Client router = Client.connect(account.data())) {
             current = router;
             if (wakeWanted) wake();
+            else if (!isReopening && "asleep".equals(router.status().all().get("sleep"))) loop.call(listener::onAsleep);
             Card card = open(router);
+            isReopening = false;
+            wasOpen = isOpen = true;
             loop.call(() -> listener.onOpen(router, card));
             while (true) {
                 List<Arrival> batch = nextBatch(router);
@@ -97,11 +126,14 @@ final class Connection implements AutoCloseable {
                 throw e;
             };
         } catch (Refusal e) {
+            if (isReopening && e.code().equals("in_use"))
+                return () -> {}; // It has yet to notice that the last has ended.
             return () ->
                     listener.onOffline(new Problem("Your mailbox cannot be opened yet (" + e.code() + ").", e.hint()));
         } catch (MailboxStopped e) {
             return () -> listener.onOffline(new Problem("Your mailbox has stopped (" + e.code() + ").", e.hint()));
         } catch (IOException e) {
+            if (isReopening && wasOpen) return () -> {};
             String hint = "Start one with `hollowmere router`, or name a running one's directory with --data.";
             return () -> listener.onOffline(Problem.cannot("reach a router at " + account.data(), e, hint));
         }

@@ -84,6 +84,8 @@ record History(Database database, InstantSource clock) {
         database.update("INSERT OR IGNORE INTO part VALUES (?, ?, ?)", message.id, post.part(), post.data());
         if (partsOf(message) == message.parts)
             database.update("UPDATE message SET whole = 1, unread = ? WHERE id = ?", sender != SELF, message.id);
+        else if (post.part() + 1 == message.parts) // Earlier parts have expired, and nothing else would say so.
+        database.update("UPDATE message SET unread = 1 WHERE id = ?", message.id);
         return message;
     }
 

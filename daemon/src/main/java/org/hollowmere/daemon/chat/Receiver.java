@@ -15,7 +15,11 @@ record Receiver(ChatFile file) {
         Contact sender = file.book.meet(message.from());
         Post post = Post.of(message);
         Optional<Contact> group = file.book.withKey(post.group()).filter(Contact::isGroup);
-        if (sender.blocked() || group.filter(Contact::blocked).isPresent()) return;
+        // If a block hid who has left a group, we would go on writing to them.
+        boolean changesOurGroup = (post.kind() == Post.Kind.MEMBERS || post.kind() == Post.Kind.LEAVE)
+                && group.isPresent()
+                && !file.book.members(group.get()).isEmpty();
+        if ((sender.blocked() || group.filter(Contact::blocked).isPresent()) && !changesOurGroup) return;
         if (file.history
                 .find(sender.id(), post.id())
                 .filter(History.Message::whole)

@@ -12,6 +12,16 @@ public interface Screen {
     /** It fails rather than lose the text. */
     void show(String text) throws Problem;
 
+    /** For the person, and not for a program that reads what is shown. */
+    default void note(String text) throws Problem {
+        show(text);
+    }
+
+    /** If not, what arrives stays unread. */
+    default boolean showsMail() {
+        return true;
+    }
+
     /** The name of whoever is chosen, or empty. */
     default void setPrompt(String name) {}
 

@@ -87,6 +87,16 @@ final class Sender {
         sendWaiting();
     }
 
+    /** Whether the router has been given a message that has since been erased, and has no receipt for it. */
+    boolean hasOfferedErased() throws IOException {
+        for (Stream stream : byLabel.values()) {
+            for (Sent sent : stream.unconfirmed) {
+                if (file.history.get(sent.message.id()).isEmpty()) return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether every message has been stored, or has failed at least once. */
     boolean hasTriedAll() throws IOException {
         return failures.keySet().containsAll(file.outbox.waitingPeople());

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.hollowmere.daemon.chat.Chat;
 import org.hollowmere.daemon.chat.Screen;
+import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,6 +57,9 @@ final class ChatCommand implements Callable<Integer> {
             description = "In a script: do not end until N new messages have been shown.")
     private int count;
 
+    @Option(names = "--card", description = "Print your card, and nothing else.")
+    private boolean card;
+
     // Saves the wait for a sleeping router's next call, a quarter of an hour on average. Off because a call that is not
     // at a random time shows when its user is there. Turn it on for what is urgent. See journal/decisions/chat.md.
     @Option(names = "--now", description = "Wake a sleeping router at the start, which shows that you are there.")
@@ -69,6 +73,8 @@ final class ChatCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Problem {
+        if (card && (to != null || count > 0))
+            throw new Problem("--card only prints your own card.", "Run it without a name or --count.");
         var account =
                 new Chat.Account(data.directory().root(), name, hosts == null ? null : ListenCommand.token(hosts));
         if (!Files.isDirectory(account.data())) {
@@ -79,11 +85,12 @@ final class ChatCommand implements Callable<Integer> {
         var errand = new Chat.Errand(to, text == null ? null : Prompts.message(text), count, now);
         Chat.FilePreparer files =
                 file -> fileOptions.prepare(List.of(file), new Output()).getFirst();
-        if (text != null
+        if (card
+                || text != null
                 || Optional.ofNullable(System.console())
                         .filter(Console::isTerminal)
                         .isEmpty()) {
-            Chat.run(account, errand, new Pipes(), files);
+            Chat.run(account, errand, card ? new CardOnly() : new Pipes(), files);
             return 0;
         }
         try (var screen = new TerminalScreen()) {
@@ -94,7 +101,31 @@ final class ChatCommand implements Callable<Integer> {
         }
     }
 
-    private static final class Pipes implements Screen {
+    /** Its output is saved and handed to others, so no message may be among it. */
+    private static final class CardOnly extends Pipes {
+        private boolean hasAsked;
+
+        @Override
+        public @Nullable String readLine() {
+            if (hasAsked) return null;
+            hasAsked = true;
+            return "/card";
+        }
+
+        /** Nor may a receipt, which names a contact. */
+        @Override
+        public void show(String text) throws Problem {
+            if (text.startsWith(DropAddress.PREFIX)) super.show(text);
+            else note(text);
+        }
+
+        @Override
+        public boolean showsMail() {
+            return false;
+        }
+    }
+
+    private static class Pipes implements Screen {
         private static final int LONGEST_LINE = 1 << 20;
 
         @Override
@@ -116,6 +147,11 @@ final class ChatCommand implements Callable<Integer> {
         @Override
         public void show(String text) throws Problem {
             new Output().show(Map.of(), text);
+        }
+
+        @Override
+        public void note(String text) {
+            new Output().progress(text);
         }
 
         @Override

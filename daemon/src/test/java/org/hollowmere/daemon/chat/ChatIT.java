@@ -57,6 +57,17 @@ class ChatIT {
         assertThat(ben.awaits(2)).isEqualTo("[1] ada: Hello\n[2] ada: Bye");
     }
 
+    /** The guide saved the output of a whole chat as the card, with any new mail in it. */
+    @Test
+    void aSavedCardHasNoMailInIt() throws Exception {
+        ben.types("/to ada", "A secret");
+
+        try (Run run = Run.piped(LocalRouter.launcher(), "chat", "--card", "--data", ada.data())) {
+            assertThat(run.finish().out()).isEqualTo(ada.card() + "\n");
+        }
+        assertThat(ada.awaits(1)).isEqualTo("[1] ben: A secret");
+    }
+
     private Run.Result pipe(byte[] script) throws Exception {
         try (Run run = Run.piped(LocalRouter.launcher(), "chat", "--data", ada.data())) {
             type(run, script);

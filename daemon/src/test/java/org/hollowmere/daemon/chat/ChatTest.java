@@ -10,20 +10,24 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Fields;
 import org.hollowmere.daemon.chat.FakeDrops.Fate;
 import org.hollowmere.node.problem.Problem;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChatTest {
@@ -266,6 +270,105 @@ class ChatTest {
 
         ada.types("/to ben", "/now", "urgent");
         assertThat(drops.woken).isTrue();
+    }
+
+    /** The request was sent behind the opening, and waited with it for the next call. */
+    @Test
+    void andAlsoWhileTheMailboxsOpeningWaitsForACall() throws Exception {
+        drops.waitsForWake = "open";
+        var screen = new Person.FakeScreen(false) {
+            @Override
+            public @Nullable String readLine() {
+                while (!drops.hasWaitingRequest() && !drops.woken) LockSupport.parkNanos(1_000_000);
+                return super.readLine();
+            }
+        };
+        screen.type("/now", "/to ben", "urgent", Person.FakeScreen.END);
+
+        ada.runs(new Chat.Errand(null, null, 0, false), screen);
+
+        assertThat(String.join("\n", screen.shown)).contains("The router is asleep", "Stored for ben");
+    }
+
+    /** The router already had them, and sent them a quarter of an hour after they were called erased. */
+    @Test
+    void whatIsErasedWhileTheRouterSleepsIsNotSent() throws Exception {
+        drops.waitsForWake = "send";
+
+        ada.types("/to ben", "regretted", "meant", "/to cem", "regretted too", "/delete 1", "/forget cem", "/now");
+
+        assertThat(ben.awaits(1)).isEqualTo("[1] ada: meant");
+        assertThat(drops.waitingAt(cem.card())).isEmpty();
+    }
+
+    /** Each was sent as a text to the last choice, who then got the secret too. */
+    @Test
+    void aCommandIsOneThoughItWasPastedWithSpaceAroundIt() throws Exception {
+        for (String pasted : List.of("  /to cem", "\u00a0/to cem", "\u200b/to cem", "/to cem\n"))
+            ada.types("/to ben", pasted, "A secret");
+        assertThatThrownBy(() -> ada.types("/to ben", "/to cem\nA secret")).hasMessageContaining("nothing was sent");
+        ada.types("/to ben", " /etc/hosts", "//to cem\nis the command");
+
+        assertThat(ben.awaits(2)).isEqualTo("[1] ada:  /etc/hosts\n[2] ada: /to cem\n    | is the command");
+        assertThat(drops.waitingAt(cem.card())).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#desk", "ada"})
+    void aBlockDoesNotKeepARemovedMemberAmongTheRecipients(String blocked) throws Exception {
+        ada.types("/group #desk ben cem");
+        ben.awaits(1);
+        ben.types("/block " + blocked);
+        ada.types("/group #desk ben");
+        cem.awaits(2);
+        drops.inject(ben.card(), "x", "After the change".getBytes(UTF_8));
+        ben.typesUntil("After the change");
+
+        ben.types("/unblock " + blocked, "/to #desk", "Not for Cem");
+
+        assertThat(drops.waitingAt(cem.card())).isEmpty();
+    }
+
+    @Test
+    void someoneWhoIsBlockedAndThenForgottenStaysBlocked() throws Exception {
+        ada.types("/block cem", "/forget cem");
+        cem.types("/to ada", "Me again");
+        ben.types("/to ada", "Hello");
+
+        assertThat(ada.awaits(1)).isEqualTo("[1] ben: Hello");
+    }
+
+    @Test
+    void aContactsCardUnderAnotherNameDoesNotRenameThem() {
+        assertThatThrownBy(() -> ada.types("/add dan " + ben.card())).hasMessageContaining("the card of ben");
+    }
+
+    @Test
+    void aFileWhoseFirstPartHasExpiredIsNotPassedOverInSilence() throws Exception {
+        drops.inject(ben.card(), "x", new Post("1", Post.Kind.FILE, "", "", "ledger", 1, 2, new byte[1]).toBytes());
+        drops.inject(ben.card(), "x", "Have you read it?".getBytes(UTF_8));
+
+        assertThat(ben.typesUntil("read it?")).contains("Only 1 of its 2 parts");
+    }
+
+    @Test
+    void strangersCannotFillTheDiskAndTheirMailWaitsForRoom() throws Exception {
+        try (var file = ChatFile.open(new Chat.Account(ben.data(), "chat", null).file(), InstantSource.system())) {
+            file.database.update(
+                    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) INSERT INTO contact (key) SELECT i FROM n",
+                    (StrangerQuota.MAX_BYTES - Post.PART_BYTES) / AddressBook.ROW_BYTES);
+        }
+        drops.inject(ben.card(), "x", new byte[Post.PART_BYTES]);
+        String stranger = ben.awaits(1).replaceFirst(".*(stranger-\\d+).*", "$1");
+        cem.adds(ben);
+        cem.types("/to ben", "It waits");
+        ada.types("/to ben", "It passes");
+
+        assertThat(ben.awaits(1)).contains("waits at your hosts", "It passes").doesNotContain("It waits");
+        ben.typesUntil("Erased", "/forget " + stranger);
+        drops.inject(ben.card(), "x", "The last".getBytes(UTF_8));
+        ben.typesUntil("The last");
+        assertThat(ben.types("/add cem " + cem.card(), "/history")).containsOnlyOnce("cem: It waits");
     }
 
     private Person person(String name) throws Exception {

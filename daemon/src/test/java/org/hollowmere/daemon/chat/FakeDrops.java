@@ -54,9 +54,13 @@ final class FakeDrops implements Closeable {
     volatile long until = Instant.parse("2100-01-15T12:00:00Z").toEpochMilli();
     volatile boolean woken;
 
+    /** Requests with this op, and those behind them, wait for a {@code wake} on any connection, as on a sleeping router. */
+    volatile String waitsForWake = "";
+
     private final Map<String, List<Map<String, Object>>> mail = new HashMap<>();
     private final Map<String, SocketChannel> readers = new HashMap<>();
     private final Map<String, Long> nextSeq = new HashMap<>();
+    private final Map<SocketChannel, List<Fields>> waiting = new HashMap<>();
     private final Set<String> ended = new HashSet<>();
     private final List<ServerSocketChannel> servers = new ArrayList<>();
 
@@ -73,7 +77,16 @@ final class FakeDrops implements Closeable {
         Files.deleteIfExists(Files.createDirectories(data).resolve("api.sock"));
         servers.add(SocketPath.use(data.resolve("api.sock"), server::bind));
         Thread.ofPlatform().daemon().start(() -> {
-            while (server.isOpen()) serve(server, drop);
+            try {
+                while (true) {
+                    SocketChannel client = server.accept();
+                    // Otherwise they are served in turn, so that each run's requests come before the next one's.
+                    if (waitsForWake.equals("open")) Thread.startVirtualThread(() -> serve(client, drop));
+                    else serve(client, drop);
+                }
+            } catch (IOException _) {
+                // The test has ended.
+            }
         });
         return drop;
     }
@@ -93,8 +106,8 @@ final class FakeDrops implements Closeable {
         for (ServerSocketChannel server : servers) server.close();
     }
 
-    private void serve(ServerSocketChannel server, String drop) {
-        try (SocketChannel client = server.accept()) {
+    private void serve(SocketChannel client, String drop) {
+        try (client) {
             var lines = new LineBuffer(3 << 20);
             while (lines.next((bytes, offset, length, _) -> {
                         var request = new Fields(new HashMap<>());
@@ -109,6 +122,16 @@ final class FakeDrops implements Closeable {
 
     private synchronized void answer(Fields request, SocketChannel client, String drop) throws IOException {
         long id = request.number("id");
+        String op = request.text("op");
+        if (op.equals(waitsForWake) || (waitsForWake.equals("open") && waiting.containsKey(client))) {
+            waiting.computeIfAbsent(client, _ -> new ArrayList<>()).add(request);
+            return;
+        }
+        if (op.equals("status")) {
+            write(client, Json.object("id", id, "ok", true, "sleep", waitsForWake.isEmpty() ? "awake" : "asleep"));
+            return;
+        }
+        if (op.equals("wake")) answerWaiting(drop);
         if (request.text("op").equals("send")) {
             send(request, client, drop);
             return;
@@ -123,6 +146,19 @@ final class FakeDrops implements Closeable {
                     it -> it.text("stream").equals(request.text("stream")) && it.number("seq") <= request.number("seq");
             waitingAt(drop).removeIf(message -> covered.test(new Fields(message)));
         }
+    }
+
+    synchronized boolean hasWaitingRequest() {
+        return !waiting.isEmpty();
+    }
+
+    private void answerWaiting(String drop) throws IOException {
+        waitsForWake = "";
+        for (var requests : waiting.entrySet()) {
+            if (!requests.getKey().isOpen()) continue;
+            for (Fields request : requests.getValue()) answer(request, requests.getKey(), drop);
+        }
+        waiting.clear();
     }
 
     private void send(Fields request, SocketChannel client, String drop) throws IOException {
