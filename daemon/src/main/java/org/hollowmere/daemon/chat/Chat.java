@@ -54,6 +54,7 @@ public final class Chat {
     private @Nullable Sender sender;
     private @Nullable Problem offline;
     private boolean inputEnded;
+    private long lastOfEarlierRuns;
     private int shown;
     private int acksAwaited;
 
@@ -89,6 +90,7 @@ public final class Chat {
     private void run() throws IOException, Problem {
         try (loop;
                 connection) {
+            lastOfEarlierRuns = file.outbox.lastMessage();
             if (errand.now) connection.wake();
             if (file.book.ownCard().isPresent()) loop.post(this::begin);
             else if (screen.isInteractive()) screen.show("Opening your mailbox...");
@@ -155,7 +157,10 @@ public final class Chat {
         if (!inputEnded) return;
         if (offline != null) throw new Problem(offline.what(), (offline.hint() + " " + describeWaiting()).strip());
         if (sender == null || !sender.hasTriedAll()) return;
-        if (file.outbox.waitingMessages() > 0) throw new Problem("Not everything has been stored.", describeWaiting());
+        // A script that failed for an earlier run's message would be run again, and double its own.
+        boolean hasWritten = file.outbox.lastMessage() > lastOfEarlierRuns;
+        if (file.outbox.hasWaitingAfter(hasWritten ? lastOfEarlierRuns : 0))
+            throw new Problem("Not everything has been stored.", describeWaiting());
         if (shown >= errand.count && acksAwaited == 0) loop.stop();
     }
 

@@ -45,6 +45,14 @@ record Outbox(Database database, InstantSource clock) {
         return database.number("SELECT count(DISTINCT message) FROM delivery WHERE state = 'WAITING'");
     }
 
+    long lastMessage() throws IOException {
+        return database.number("SELECT max(message) FROM delivery");
+    }
+
+    boolean hasWaitingAfter(long message) throws IOException {
+        return database.number("SELECT max(message) FROM delivery WHERE state = 'WAITING'") > message;
+    }
+
     Optional<Delivery> firstWaiting(long person, long fromMessage) throws IOException {
         return database.first(
                 SELECT + "WHERE state = 'WAITING' AND person = ? AND message >= ? ORDER BY message LIMIT 1",

@@ -122,6 +122,14 @@ class ChatTest {
     }
 
     @Test
+    void butNotForAnEarlierRunsMessageToSomebodyElse() throws Exception {
+        drops.fates.addAll(List.of(Fate.LOST, Fate.LOST));
+        assertThatThrownBy(() -> ada.types("/to ben", "stuck")).hasMessageContaining("no receipt");
+
+        assertThat(ada.types("/to cem", "stored")).contains("No receipt from the hosts of ben", "Stored for cem");
+    }
+
+    @Test
     void whatCouldNotBeShownIsShownTheNextTime() throws Exception {
         ada.types("/to ben", "precious");
         var broken = new Person.FakeScreen(false) {
