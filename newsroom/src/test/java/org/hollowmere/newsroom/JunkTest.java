@@ -67,7 +67,8 @@ class JunkTest {
             }
             var offered = new AtomicInteger();
             newsroom.tamper(1, (request, response) -> {
-                if (request instanceof Request.Get(var ids) && junk.keySet().containsAll(ids))
+                if (request instanceof Request.Get(var _, var ids)
+                        && junk.keySet().containsAll(ids))
                     return new Response.Records(ids.stream()
                             .map(id -> requireNonNull(junk.get(id)).bytes())
                             .toList());

@@ -143,10 +143,10 @@ public final class LyingHost implements RpcTransport.Service {
         if (lie != Lie.DENIAL) return Optional.empty();
         return Optional.ofNullable(
                 switch (request) {
-                    case Request.Get(List<RecordId> ids) ->
+                    case Request.Get(byte[] _, List<RecordId> ids) ->
                         new Response.Records(Collections.nCopies(ids.size(), new byte[0]));
                     case Request.GetChunk _ -> Response.Declined.as(Refusal.Reason.NOT_HELD);
-                    case Request.Check(List<RecordId> ids) ->
+                    case Request.Check(byte[] _, List<RecordId> ids) ->
                         new Response.Holdings(ids.stream()
                                 .map(id -> random.nextBoolean()
                                         ? Holding.absent(id)

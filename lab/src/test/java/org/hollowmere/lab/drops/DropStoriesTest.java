@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
@@ -27,9 +28,13 @@ import org.hollowmere.lab.faults.LyingHost.Lie;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.wire.DecryptionKey;
@@ -136,6 +141,79 @@ class DropStoriesTest {
             assertThat(owner.readAll()).containsExactly("read/1", "unread/1", "unread/2");
             assertThat(owner.read).map(it -> it.posting().followsGap()).containsExactly(false, true, false);
         });
+    }
+
+    /** The stream outlived the hosts' memory of its last ack, and so its next letter was shown after a gap that was none. */
+    @Test
+    void aStreamIsIdleWhileItsMachineIsSuspended() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            sender.sendAndWait("old", drop);
+            owner.readAll();
+            owner.ack(owner.read.getFirst());
+            owner.goAway();
+            sender.suspendedMillis = Duration.ofDays(20).toMillis();
+            world.skipDays(20);
+
+            if (!sender.sendAndWait("old", drop).equals("stored")) sender.sendAndWait("new", drop);
+
+            world.skipDays(25);
+            owner = owner.onAnotherMachine();
+            owner.readAll();
+            assertThat(owner.read).map(it -> it.posting().followsGap()).containsExactly(false);
+        });
+    }
+
+    /** Anybody with the address could leave junk, of which the owner is shown nothing, and watch for its erasure. */
+    @Test
+    void aSenderCannotAskWhetherItsLetterHasBeenRead() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            var secrets = new DropSecrets(owner.keys, drop.group());
+            GroupClient curious = world.client();
+            var letter = new Letter(1, 0, Optional.empty(), false, Optional.empty(), List.of(new Message(new byte[1])));
+            var letters = new ArrayList<Entry>();
+            for (DropSecrets reader : List.of(secrets, new DropSecrets(Seed.generate(world.random), drop.group()))) {
+                EncryptionKey card =
+                        EncryptionKey.read(DropFormat.fields(reader.card().bytes()));
+                letters.add(
+                        letter.seal(Seed.generate(world.random), drop.key(), card, Envelope.timeAfter(0, world.now()))
+                                .freeWith(secrets.pass(Days.of(world.now()))));
+            }
+            List<Object> unread = askAbout(letters, curious);
+
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).hasSize(1);
+            owner.ack(owner.read.getFirst());
+            world.sleep(30);
+
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.FREE)).isZero();
+            assertThat(askAbout(letters, curious)).isEqualTo(unread);
+        });
+    }
+
+    /** Every host's answer to every request that names a record. */
+    private static List<Object> askAbout(List<Entry> letters, GroupClient client) throws Exception {
+        var answers = new ArrayList<Object>();
+        answers.add(client.write(letters, new byte[0], ALL).holdings());
+        var ids = new ArrayList<>(letters.stream().map(Entry::id).toList());
+        // Its version is the time at which the owner last opened the mailbox.
+        ids.add(DropKey.registrationOf(letters.getFirst().box()));
+        for (RecordId id : ids) {
+            answers.add(client.check(List.of(id), ALL).holdings());
+            answers.add(client.get(id, ALL).map(Entry::version));
+            for (Address host : client.hosts()) {
+                try (HostChannel channel = client.connect(host)) {
+                    answers.add(channel.send(new Request.PutChunk(new byte[0], id, 0, new byte[1]))
+                            .await(ALL.limit())
+                            .response());
+                }
+            }
+        }
+        return answers;
     }
 
     @Test

@@ -60,6 +60,9 @@ final class Sender implements Reactor, Outbox.Listener {
     final Budget memory = new Budget(32 << 20);
     int callers;
 
+    /** So long its monotonic clock has stood still. */
+    long suspendedMillis;
+
     private final World world;
     private final Timers timers;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -88,9 +91,9 @@ final class Sender implements Reactor, Outbox.Listener {
         outbox = new Outbox(new Outbox.Host(this, this::execute, world::now, Sleep.NEVER, opener, memory), as, this);
         World.spawn(process, () -> {
             while (true) {
-                timers.advance(world.now());
+                timers.advance(world.now() - suspendedMillis);
                 while (!tasks.isEmpty()) tasks.remove().run();
-                Futures.await(due, Duration.ofMillis(Math.min(timers.run() - world.now(), 3_600_000)));
+                Futures.await(due, Duration.ofMillis(Math.min(timers.run() - timers.now(), 3_600_000)));
             }
         });
     }
@@ -100,7 +103,7 @@ final class Sender implements Reactor, Outbox.Listener {
     }
 
     Sent send(String label, DropAddress to, int size, String key) throws Refused {
-        timers.advance(world.now());
+        timers.advance(world.now() - suspendedMillis);
         DropStream stream = streams.containsKey(label) ? streams.get(label) : outbox.connect(to);
         streams.put(label, stream);
         String text = label + "/" + flow(stream).sent.size();

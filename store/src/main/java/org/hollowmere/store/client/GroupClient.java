@@ -115,7 +115,11 @@ public final class GroupClient implements AutoCloseable {
 
     /** What each host has under these ids, read in order at one moment. */
     public Receipts check(List<RecordId> ids, Patience patience) throws InterruptedIOException {
-        return receipts(new Request.Check(ids), ids, patience, Receipts::answered);
+        return check(ids, new byte[0], patience);
+    }
+
+    public Receipts check(List<RecordId> ids, byte[] credential, Patience patience) throws InterruptedIOException {
+        return receipts(new Request.Check(credential, ids), ids, patience, Receipts::answered);
     }
 
     /** The next records of a box in the order of their ids, from every host, in one round trip. */
@@ -224,7 +228,12 @@ public final class GroupClient implements AutoCloseable {
 
     /** A record or its tombstone, from any host that gives it. Use {@link #check} to learn that none has it. */
     public Optional<Entry> get(RecordId id, Patience patience) throws InterruptedIOException {
-        Broadcast.Result<Optional<Entry>> result = new Broadcast<>(this, _ -> new Request.Get(List.of(id)), answer -> {
+        return get(id, new byte[0], patience);
+    }
+
+    public Optional<Entry> get(RecordId id, byte[] credential, Patience patience) throws InterruptedIOException {
+        var request = new Request.Get(credential, List.of(id));
+        Broadcast.Result<Optional<Entry>> result = new Broadcast<>(this, _ -> request, answer -> {
                     List<byte[]> records = answer.as(Response.Records.class).each();
                     if (records.isEmpty() || records.getFirst().length == 0) return Optional.<Entry>empty();
                     Entry entry = format.verify(records.getFirst());

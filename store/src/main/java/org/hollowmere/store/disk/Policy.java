@@ -70,8 +70,20 @@ public interface Policy extends Format {
         return entry.account();
     }
 
-    /** Whether clients that get or check this id are told that it is absent. */
-    default boolean hides(RecordId id, Holdings holdings) throws IOException {
+    /** The records that one client is told are absent, if it asks for them by their ids. */
+    @FunctionalInterface
+    interface Hidden {
+        Hidden NOTHING = (_, _, _) -> false;
+
+        boolean includes(RecordId id, int kind, Holdings holdings) throws IOException;
+    }
+
+    default Hidden hiddenFrom(Address caller, byte[] credential) {
+        return Hidden.NOTHING;
+    }
+
+    /** Whether a client that offers this record again is given its receipt again, though a higher version has replaced it. */
+    default boolean hidesReplacementOf(Entry offered, byte[] credential) {
         return false;
     }
 

@@ -31,30 +31,30 @@ public record Reads(Shelf shelf) {
     private static final int PUSHED_LINES = 512;
 
     public List<Holding> check(List<RecordId> ids) throws IOException {
-        return check(ids, false);
+        return check(ids, Policy.Hidden.NOTHING);
     }
 
-    public List<Holding> check(List<RecordId> ids, boolean forClient) throws IOException {
+    public List<Holding> check(List<RecordId> ids, Policy.Hidden hidden) throws IOException {
         return shelf.use(table -> {
             var holdings = new ArrayList<Holding>();
-            for (RecordId id : ids)
-                holdings.add(forClient && shelf.policy().hides(id, table) ? Holding.absent(id) : table.holding(id));
+            for (RecordId id : ids) {
+                Optional<Row> row = shown(table, id, hidden);
+                holdings.add(row.isPresent() ? table.holdingOf(row.get()) : Holding.absent(id));
+            }
             return holdings;
         });
     }
 
     public Response.Records get(List<RecordId> ids) throws IOException {
-        return get(ids, false);
+        return get(ids, Policy.Hidden.NOTHING);
     }
 
-    public Response.Records get(List<RecordId> ids, boolean forClient) throws IOException {
+    public Response.Records get(List<RecordId> ids, Policy.Hidden hidden) throws IOException {
         return shelf.use(table -> {
             var records = new ArrayList<byte[]>();
             long bytes = 0;
             for (RecordId id : ids) {
-                byte[] record = forClient && shelf.policy().hides(id, table)
-                        ? new byte[0]
-                        : table.record(id).orElse(new byte[0]);
+                byte[] record = shown(table, id, hidden).map(Row::bytes).orElse(new byte[0]);
                 if (!fits(bytes, record, RESPONSE_BYTES)) break;
                 records.add(record);
                 bytes += record.length;
@@ -182,6 +182,11 @@ public record Reads(Shelf shelf) {
             }
             return new Response.Differences(gone, table.end());
         });
+    }
+
+    private static Optional<Row> shown(RecordTable table, RecordId id, Policy.Hidden hidden) throws IOException {
+        Optional<Row> row = table.row(id);
+        return row.isPresent() && hidden.includes(id, row.get().kind(), table) ? Optional.empty() : row;
     }
 
     /** @param free how many of the first ids do not count toward the size */

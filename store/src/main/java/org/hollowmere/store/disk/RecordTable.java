@@ -377,10 +377,13 @@ final class RecordTable implements Holdings, Closeable {
     @Override
     public Holding holding(RecordId id) throws IOException {
         Row row = row(id).orElse(null);
-        if (row == null) return Holding.absent(id);
+        return row == null ? Holding.absent(id) : holdingOf(row);
+    }
+
+    Holding holdingOf(Row row) throws IOException {
         Progress progress = progress(row);
         return new Holding(
-                id,
+                row.id(),
                 row.version(),
                 progress.count,
                 progress.count == row.allChunks(),

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.disk.Bulk;
@@ -22,6 +23,7 @@ import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
@@ -100,11 +102,14 @@ final class Answers {
         if (standing.state() == Standing.State.OUSTED && !isPeer) return Response.Declined.as(Refusal.Reason.OUSTED);
         boolean serving = standing.state() == Standing.State.SERVING;
         Response notAllowed = Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
+        Function<byte[], Policy.Hidden> hiddenFrom =
+                credential -> isPeer ? Policy.Hidden.NOTHING : policy.hiddenFrom(caller, credential);
         return switch (request) {
             case Request.Put(byte[] credential, List<byte[]> records) -> put(credential, records, server);
-            case Request.Check(List<RecordId> ids) ->
-                new Response.Holdings(atDisk(server).check(ids, !isPeer));
-            case Request.Get(List<RecordId> ids) -> atDisk(server).get(ids, !isPeer);
+            case Request.Check(byte[] credential, List<RecordId> ids) ->
+                new Response.Holdings(atDisk(server).check(ids, hiddenFrom.apply(credential)));
+            case Request.Get(byte[] credential, List<RecordId> ids) ->
+                atDisk(server).get(ids, hiddenFrom.apply(credential));
             case Request.ListLog(byte[] _, Selection selection, Place after)
             when selection.kinds().isEmpty() ->
                 isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0) : notAllowed;
@@ -136,7 +141,7 @@ final class Answers {
                         ? atDisk(server).newer(selection, after)
                         : notAllowed;
             }
-            case Request.PutChunk chunk -> putChunk(chunk);
+            case Request.PutChunk chunk -> putChunk(chunk, hiddenFrom.apply(chunk.credential()));
             case Request.GetChunk(RecordId id, int index) ->
                 parts.bulk()
                         .get(id, index)
@@ -173,12 +178,18 @@ final class Answers {
             offers.add(new Writer.Offer(entry, policy.admit(entry, credential, today)));
         }
         server.onWaitingForDisk();
-        return new Response.Holdings(parts.writer().store(offers));
+        var receipts = new ArrayList<>(parts.writer().store(offers));
+        for (int i = 0; i < offers.size(); i++) {
+            Entry offered = offers.get(i).entry();
+            if (receipts.get(i).version() > offered.version() && policy.hidesReplacementOf(offered, credential))
+                receipts.set(i, new Holding(offered.id(), offered.version(), 0, true, 0, Optional.empty()));
+        }
+        return new Response.Holdings(receipts);
     }
 
-    private Response putChunk(Request.PutChunk put) throws IOException {
+    private Response putChunk(Request.PutChunk put, Policy.Hidden hidden) throws IOException {
         Entry entry = parts.bulk().entry(put.id()).orElse(null);
-        if (entry == null) return new Response.Holdings(reads.check(List.of(put.id())));
+        if (entry == null) return new Response.Holdings(reads.check(List.of(put.id()), hidden));
         if (!entry.chunks().matches(put.index(), put.chunk())) return Response.Declined.as(Refusal.Reason.INVALID);
         Today today = parts.network().today();
         Policy.Admission admission = policy.admitChunk(entry, put.index(), put.credential(), today);

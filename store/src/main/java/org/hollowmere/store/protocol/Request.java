@@ -41,7 +41,11 @@ public sealed interface Request {
 
     record Put(byte[] credential, List<byte[]> records) implements Request {}
 
-    record Check(List<RecordId> ids) implements Request {}
+    record Check(byte[] credential, List<RecordId> ids) implements Request {
+        public Check(List<RecordId> ids) {
+            this(new byte[0], ids);
+        }
+    }
 
     record ListLog(byte[] credential, Selection selection, Place after) implements Request {}
 
@@ -75,7 +79,11 @@ public sealed interface Request {
         }
     }
 
-    record Get(List<RecordId> ids) implements Request {}
+    record Get(byte[] credential, List<RecordId> ids) implements Request {
+        public Get(List<RecordId> ids) {
+            this(new byte[0], ids);
+        }
+    }
 
     record PutChunk(byte[] credential, RecordId id, int index, byte[] chunk) implements Request {}
 
@@ -103,9 +111,9 @@ public sealed interface Request {
                 new Put(
                         credential(in),
                         Encoding.list(in, Entry.MAX_BATCH, _ -> Encoding.longBlob(in, Entry.MAX_BYTES)));
-            case 3 -> new Check(Encoding.list(in, Entry.MAX_BATCH, RecordId::read));
+            case 3 -> new Check(credential(in), Encoding.list(in, Entry.MAX_BATCH, RecordId::read));
             case 4 -> new ListLog(credential(in), Selection.read(in), Place.read(in));
-            case 5 -> new Get(Encoding.list(in, Entry.MAX_BATCH, RecordId::read));
+            case 5 -> new Get(credential(in), Encoding.list(in, Entry.MAX_BATCH, RecordId::read));
             case 6 -> new PutChunk(credential(in), RecordId.read(in), Encoding.number(in), in.rest());
             case 7 -> new GetChunk(RecordId.read(in), Encoding.number(in));
             case 8 -> new Compare(Encoding.list(in, MAX_RANGES, Range::read));
@@ -137,7 +145,8 @@ public sealed interface Request {
             case Put(byte[] credential, List<byte[]> records) ->
                 Encoding.writeList(
                         out.u8(2).blob(credential), records, (bytes, _) -> Encoding.writeLongBlob(out, bytes));
-            case Check(List<RecordId> ids) -> Encoding.writeIds(out.u8(3), ids);
+            case Check(byte[] credential, List<RecordId> ids) ->
+                Encoding.writeIds(out.u8(3).blob(credential), ids);
             case ListLog(byte[] credential, Selection selection, Place after) -> {
                 selection.write(out.u8(4).blob(credential));
                 after.write(out);
@@ -152,7 +161,8 @@ public sealed interface Request {
                 after.write(out);
                 out.u16(seconds);
             }
-            case Get(List<RecordId> ids) -> Encoding.writeIds(out.u8(5), ids);
+            case Get(byte[] credential, List<RecordId> ids) ->
+                Encoding.writeIds(out.u8(5).blob(credential), ids);
             case PutChunk(byte[] credential, RecordId id, int index, byte[] chunk) ->
                 out.u8(6).blob(credential).bytes(id.reveal()).u32(index).bytes(chunk);
             case GetChunk(RecordId id, int index) ->

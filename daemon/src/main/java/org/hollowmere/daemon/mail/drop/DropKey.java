@@ -28,14 +28,6 @@ public final class DropKey extends Id implements Comparable<DropKey> {
         return has(box, LETTERS) || has(box, PASSES) || has(box, OTHERS);
     }
 
-    public static boolean isCard(RecordId id) {
-        return has(id, CARD);
-    }
-
-    public static boolean isRegistration(RecordId id) {
-        return has(id, REGISTRATION);
-    }
-
     /** From any of the drop's boxes, or its card. */
     public static RecordId registrationOf(Id name) {
         return new RecordId(renamed(name.reveal(), REGISTRATION));

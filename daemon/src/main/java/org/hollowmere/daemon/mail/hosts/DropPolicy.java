@@ -13,10 +13,10 @@ import org.hollowmere.daemon.mail.drop.DropSecrets;
 import org.hollowmere.daemon.mail.drop.Pass;
 import org.hollowmere.daemon.mail.drop.Postage;
 import org.hollowmere.store.disk.Holdings;
+import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.disk.Policy.Admission;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.record.Entry;
-import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Refusal.Reason;
 import org.hollowmere.store.record.Tag;
@@ -51,11 +51,29 @@ final class DropPolicy {
                 .orElse(DropFormat.NO_TENANT);
     }
 
-    /** A registration would show senders which drops share a token. Without a card, they know that there is no such drop. */
-    static boolean hides(RecordId id, Holdings holdings) throws IOException {
-        if (!DropKey.isCard(id)) return DropKey.isRegistration(id);
-        Optional<Registration> registration = Registration.find(id, holdings);
-        return registration.isEmpty() || !takesMail(registration.get(), holdings);
+    /**
+     * A letter's erasure would show its sender when the owner is online. So would a registration, and also which drops share a
+     * token. Without a card, senders know that there is no such drop.
+     */
+    static Policy.Hidden hiddenFrom(Address caller, byte[] credential) {
+        Optional<DropKey> own = credential.length == 0 ? Optional.empty() : DropSecrets.shownBy(credential, caller);
+        return (id, kind, holdings) -> switch (kind) {
+            case DropFormat.PAID, DropFormat.FREE, DropFormat.ERASURE ->
+                own.filter(drop -> drop.letter(DropKey.positionOf(id)).equals(id))
+                        .isEmpty();
+            case DropFormat.CARD -> {
+                Optional<Registration> registration = Registration.find(id, holdings);
+                yield registration.isEmpty() || !takesMail(registration.get(), holdings);
+            }
+            default -> kind == DropFormat.REGISTRATION;
+        };
+    }
+
+    static boolean isOwners(Entry letter, byte[] credential) {
+        return credential.length > 0
+                && DropSecrets.shownBy(credential, null)
+                        .filter(drop -> drop.letters().equals(letter.box()))
+                        .isPresent();
     }
 
     static boolean mayList(Address caller, Tag box, byte[] credential) {
@@ -82,10 +100,7 @@ final class DropPolicy {
 
     /** The owner may write back a letter that only one host has, at any time and price. */
     Admission forLetter(Entry letter, byte[] credential, long networkTime) throws Malformed {
-        boolean isOwners = credential.length > 0
-                && DropSecrets.shownBy(credential, null)
-                        .filter(drop -> drop.letters().equals(letter.box()))
-                        .isPresent();
+        boolean isOwners = isOwners(letter, credential);
         long age = networkTime - 1000 * DropKey.positionOf(letter.id()).began();
         if (age < -EARLIEST_MILLIS || (age > LATEST_MILLIS && !isOwners)) return Admission.refusing(Reason.WRONG_DATE);
         boolean isFree = letter.kind() == DropFormat.FREE;

@@ -199,8 +199,8 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
                 break;
             }
         }
-        Map<Position, Fate> fates =
-                new LetterFates(hosts, secrets.key()).of(List.copyOf(doubtful), it -> age(it, now) > SETTLED_MILLIS);
+        Map<Position, Fate> fates = new LetterFates(hosts, secrets.key(), credential)
+                .of(List.copyOf(doubtful), it -> age(it, now) > SETTLED_MILLIS);
         writeBack(letters.values().stream()
                 .filter(it -> fates.get(it.position) == Fate.ON_ONE_HOST)
                 .map(Candidate::entry)

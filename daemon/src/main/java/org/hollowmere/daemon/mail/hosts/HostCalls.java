@@ -202,8 +202,9 @@ final class HostCalls implements AutoCloseable {
     }
 
     /** Confirmed. With {@code ofAll}, the third host is given some time too. */
-    Receipts check(List<RecordId> ids, boolean ofAll) throws StorageFailure {
-        Receipts receipts = call(wait -> shortCalls.check(ids, ofAll ? Patience.all(wait.limit()) : wait), patience);
+    Receipts check(List<RecordId> ids, byte[] credential, boolean ofAll) throws StorageFailure {
+        Receipts receipts =
+                call(wait -> shortCalls.check(ids, credential, ofAll ? Patience.all(wait.limit()) : wait), patience);
         confirm(receipts.answered());
         return receipts;
     }
@@ -212,19 +213,20 @@ final class HostCalls implements AutoCloseable {
         return shortCalls.watch(selection, credential);
     }
 
-    Optional<Entry> get(RecordId id) throws StorageFailure {
+    Optional<Entry> get(RecordId id, byte[] credential) throws StorageFailure {
         return call(
-                wait -> longReads.get(id, new Patience(Assurance.ONE_HOST, Assurance.CONFIRMED, wait.limit())),
+                wait -> longReads.get(
+                        id, credential, new Patience(Assurance.ONE_HOST, Assurance.CONFIRMED, wait.limit())),
                 patience.multipliedBy(4));
     }
 
     /** Those that this host gives, and that verify. It does not fail. */
-    List<Entry> getFrom(Address host, List<RecordId> ids) {
+    List<Entry> getFrom(Address host, List<RecordId> ids, byte[] credential) {
         var entries = new ArrayList<Entry>();
         var format = new MailFormat(token.group());
         try (HostChannel channel = shortCalls.connect(host)) {
-            HostChannel.Answer answer =
-                    channel.send(new Request.Get(ids)).await(network.timeouts().straggler());
+            HostChannel.Answer answer = channel.send(new Request.Get(credential, ids))
+                    .await(network.timeouts().straggler());
             for (byte[] record : answer.as(Response.Records.class).each()) entries.add(format.verify(record));
         } catch (IOException | Malformed _) {
             // It has shown no more.

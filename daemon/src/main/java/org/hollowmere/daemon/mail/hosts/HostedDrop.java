@@ -139,11 +139,11 @@ public final class HostedDrop implements Drop {
     /** As {@link Storage#keep}: a letter may have been read from the only host that has it. */
     boolean keep(Position letter) throws StorageFailure {
         RecordId id = secrets.key().letter(letter);
-        if (hosts.check(List.of(id), false)
+        if (hosts.check(List.of(id), credential, false)
                 .where(0, it -> !it.isAbsent())
                 .assurance()
                 .isAtLeast(Assurance.CONFIRMED)) return true;
-        List<Entry> found = hosts.get(id).stream().toList();
+        List<Entry> found = hosts.get(id, credential).stream().toList();
         if (!found.isEmpty()) hosts.confirm(hosts.writeBack(found, credential).took(found));
         return !found.isEmpty();
     }

@@ -19,7 +19,7 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 
 /** Asks the hosts what has become of letters. No one host's word makes a letter erased. */
-record LetterFates(HostCalls hosts, DropKey drop) {
+record LetterFates(HostCalls hosts, DropKey drop, byte[] credential) {
     enum Fate {
         /** Two hosts have it, and no ack of it has been confirmed. */
         HELD,
@@ -53,7 +53,7 @@ record LetterFates(HostCalls hosts, DropKey drop) {
 
     private void ask(List<Position> letters, boolean ofAll, Map<Position, Fate> fates) throws StorageFailure {
         if (letters.isEmpty()) return;
-        Receipts receipts = hosts.check(letters.stream().map(drop::letter).toList(), ofAll);
+        Receipts receipts = hosts.check(letters.stream().map(drop::letter).toList(), credential, ofAll);
         boolean isOfAll = ofAll && receipts.answered().assurance() == Assurance.ALL;
         long lastBreak = receipts.answered().lastBreak().orElse(0) + 2 * NetworkTime.MAX_ERROR_MILLIS;
         var claims = new LinkedHashMap<Address, List<RecordId>>();
@@ -74,7 +74,7 @@ record LetterFates(HostCalls hosts, DropKey drop) {
                         claims.computeIfAbsent(host, _ -> new ArrayList<>()).add(drop.letter(letter)));
         }
         for (var claim : claims.entrySet()) {
-            List<Entry> erasures = hosts.getFrom(claim.getKey(), claim.getValue()).stream()
+            List<Entry> erasures = hosts.getFrom(claim.getKey(), claim.getValue(), credential).stream()
                     .filter(it -> it.kind() == DropFormat.ERASURE)
                     .toList();
             // What follows a letter is shown on the strength of its erasure, which must then not be lost.

@@ -119,8 +119,13 @@ public final class MailPolicy implements Policy {
     }
 
     @Override
-    public boolean hides(RecordId id, Holdings holdings) throws IOException {
-        return DropPolicy.hides(id, holdings);
+    public Hidden hiddenFrom(Address caller, byte[] credential) {
+        return DropPolicy.hiddenFrom(caller, credential);
+    }
+
+    @Override
+    public boolean hidesReplacementOf(Entry offered, byte[] credential) {
+        return DropFormat.isLetter(offered) && !DropPolicy.isOwners(offered, credential);
     }
 
     /** Only a box whose tag the caller knows. Senders know a drop's, so that takes its owner's credential. */

@@ -114,6 +114,7 @@ public final class DropStream implements Stream {
     @Override
     public boolean hasRoomFor(int dataBytes) {
         wantedBytes = dataBytes;
+        if (!isClosing && hasIdledByNetworkTime()) close();
         if (isClosing) return true; // So that it is refused at once.
         try {
             Correspondence via = outbox.host.sleep().isOnline() ? outbox.correspondenceWith(to) : null;
@@ -220,6 +221,13 @@ public final class DropStream implements Stream {
         if (end != null) end(end);
         else if (unsettled.isEmpty()) timer.at(lastUsedAt + LONGEST_IDLE_MILLIS);
         else timer.after(Math.min(LOOK_MILLIS, unsettled.element().millisLeft()));
+    }
+
+    /** Its timer does not count a suspend. */
+    private boolean hasIdledByNetworkTime() {
+        return unsettled.isEmpty()
+                && lastSent.isPresent()
+                && outbox.host.networkTime().getAsLong() - 1000 * lastSent.get().began() >= LONGEST_IDLE_MILLIS;
     }
 
     private @Nullable Reason whyEnd() {
