@@ -47,6 +47,9 @@ The last column's runs alternated with three more of the middle one, which gave 
 So **with a testnet's usual options both of one router's targets are missed**, and that of four slots is met narrowly in two runs of three. All three are met with the optimising compiler.
 Any router but a client now gets that by itself if its `--up-kbit` is 300,000 or more, as relays did. A testnet's routers have 200,000, and a hundred must fit one machine, so there it takes `--fast`.
 
+The middle column was measured with a young generation of up to 64 MB. That was a mistake as a common option, since it made `tip`, whose whole heap is 48 MB, run out of memory. It is 16 MB again, except with the optimising compiler.
+3,000 streams never take it beyond 16. For 100,000, two earlier runs with 16 had 651 and 665 MiB resident; the rates were not measured again.
+
 Why filling a table of 100,000 is slower than first contacts that close again, with the thread half idle, was not found. The full collections while the heap grows are the suspect.
 
 Simulated, `sim scenarios/four-slots.json --crypto stand-in` confirmed all of 919,069 messages, at 50,000 a second once under way, with a p99 of 1,648 ms after its first 8 s.
