@@ -39,3 +39,7 @@ Cures were tried on that case, with `everyday`'s traffic, `packet_us` 70, and a 
 At 30 to a core the last two both confirmed everything, with a p99 of 0.94 times the floor. Slower gossip formed the network in 24 s against 31, but a small test of it showed no fewer dials, so it was taken out again.
 
 **For the full run.** On such machines the network's own forwarding takes the same cores, so start the routers under `nice`. A ramp of 75 s filled the first machine's cores.
+
+## The rehearsal again
+
+The question: does [the cure](../decisions/lateness.md), which has been shown only in the simulator, stop the collapse on those machines? One machine cannot hold that network. The prediction is a bad minute, and then recovery.

@@ -209,7 +209,7 @@ class PlantedFaultsTest {
         Rewrite anyProofIsFresh = alwaysSays("netdb.record.FreshnessSignature#isFresh", true);
         Rewrite anyLeaseIsLive = alwaysSays("tunnel.cell.Lease#isLive", true);
         Rewrite expiriesMisread = constant("tunnel.cell.Lease#read", 60_000L, 59_999L);
-        Rewrite cacheNeverForgets = constant("netdb.client.LookupClient#<init>", 24_000L, 600_000L);
+        Rewrite cacheNeverForgets = constant("netdb.client.LeaseSetCache#<init>", 24_000L, 600_000L);
         return List.of(
                 caught("freshness", "by a floodfill, but version", ALL_STALE, anyProofIsFresh),
                 caught("freshness", "by its cache, but version", FEW_PEERS, anyProofIsFresh, cacheNeverForgets),
