@@ -47,5 +47,17 @@ The simulator gives 73 kB for a call with no mail on the same network.
 | saved: verifiers get no digests of buckets that the answer never reached | 0 to 4 | `FullTableTest` |
 | saved: a guard that is long dead is dialled ever more seldom | up to 35, after a day of `everyday`'s churn | arithmetic. No run was so long |
 
+**The target of 12 MB a day is missed.** With the full table the simulator reports 14.4, for 69 devices and 137 calls:
+
+    ./hollowmere sim scenarios/cost/sleepers.json --routers 2800 --set floodfill_share=0.857 --set churn_per_hour=0.146 --set warmup_s=100 --duration 1800
+
+Churn begins only with the traffic, so that is too low. A call took 134 kB in the first quarter of an hour, and 170 in the second, which is **16 MB a day**. It may rise further as the sample of relays ages. No call failed, and the p99 from waking to the hosts' answers was 3.0 s.
+
+Adding the parts above had predicted 125 kB. The directory is half of what is received, and the excess has not been traced. These are the suspects:
+- `FullTableTest`'s floodfills all hold one table. Real ones differ, so verifiers disagree, and the same change is fetched again.
+- `TableMonitor`'s cross-check is due at every second call, and compares the whole table beside the usual round.
+- This scenario has few plain relays, and so short lists, of which a router fetches more.
+- One build in eleven met a dead hop.
+
 **5 MB a day is out of this design's reach.** That is 52 kB a call, and tunnels, three lookups and three handshakes with hosts take more by themselves. Comparing the table at every second call would save only 10.
 What could be tried next: ask two hosts and hedge with the third, and resume a session with a host, so that its prekey need not be fetched.
