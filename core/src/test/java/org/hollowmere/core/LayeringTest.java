@@ -135,6 +135,21 @@ class LayeringTest {
         noClasses().should().callMethodWhere(impure).check(CORE);
     }
 
+    /** A switch for an experiment was once left in. Only Sodium reads one, for the library's file. */
+    @Test
+    void readsNoSystemProperties() {
+        DescribedPredicate<JavaMethodCall> reads = DescribedPredicate.describe(
+                "it reads a system property",
+                call -> call.getTargetOwner().getPackageName().equals("java.lang")
+                        && call.getName().matches("get(Property|Properties|Boolean|Integer|Long)"));
+        noClasses()
+                .that()
+                .doNotHaveFullyQualifiedName(ROOT + "crypto.Sodium")
+                .should()
+                .callMethodWhere(reads)
+                .check(CORE);
+    }
+
     @Test
     void hasNoMutableStatics() {
         fields().that()

@@ -613,9 +613,7 @@ public final class StreamSender implements Sender {
         if (seeksRestartedPeer()) return Lane.RESTARTS;
         long left = sendBuffer.nextDeadline() - RestartTimers.MAX_RESEND_DELAY - env.now();
         boolean behind = sendBuffer.backlogBytes() * CATCH_UP_MILLIS > sendBuffer.bytes() * left;
-        return behind && owner.lane() == Lane.TRANSFERS
-                ? Lane.valueOf(System.getProperty("late", "CONVERSATIONS"))
-                : owner.lane();
+        return behind && owner.lane() == Lane.TRANSFERS ? Lane.CONVERSATIONS : owner.lane();
     }
 
     private boolean isAnswerDue() {
