@@ -6,6 +6,8 @@ Written by `scripts/journal-index`.
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [A crowd of clients that starts with a new network fills its few guards, and keeps them](first-clients-fill-their-guards.md)
+- [A made-up invitation hides a live address from the destination that is given it](forged-invitation.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
@@ -15,6 +17,7 @@ Written by `scripts/journal-index`.
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
+- [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
@@ -83,6 +86,7 @@ Written by `scripts/journal-index`.
 - [Contact cards saw every restart, and an outage showed a router to most relays](cards-and-new-guards-see-restarts.md)
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
+- [The chat gave words to people for whom they were not meant](chat-sends-to-the-wrong-people.md)
 - [The checker dated a pause from before the router had stopped](checker-dates-a-pause-early.md)
 - [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
 - [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
@@ -137,6 +141,7 @@ Written by `scripts/journal-index`.
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
 - [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
+- [Anybody with a drop's address could ask when its owner was online](drop-shows-when-its-owner-is-online.md)
 - [Changes that `adopt` had dropped could take effect at any later time](dropped-roster-returns.md)
 - [Two routers with the same keys could forget each other](duplicate-keys-tie.md)
 - [A host whose key ran on two machines lost confirmed tips, and no desk was warned](duplicated-host-loses-tips.md)
@@ -168,6 +173,7 @@ Written by `scripts/journal-index`.
 - [A router whose start had failed could go on writing, without its lock](failed-start-goes-on-writing.md)
 - [A tip with files and one receipt was shown twice after another upload had failed](failed-upload-doubles-a-tip.md)
 - [Sources were told untrue things about what the hosts had](false-absence.md)
+- [A letter after a long suspend was shown with a gap that was none](false-gap-after-a-suspend.md)
 - [`not_found` for an address that was online](false-not-found.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [A page said "Sent" for a message that was not sent, and lost a reply's text](false-sent.md)

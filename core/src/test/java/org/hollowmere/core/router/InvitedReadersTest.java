@@ -17,6 +17,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that only its invited readers can find or reach. */
 final class InvitedReadersTest {
@@ -108,6 +109,20 @@ final class InvitedReadersTest {
         List<App> both = List.of(site(0, Slot.SOLE, ada), site(1, Slot.SOLE, ada));
         network.run(100_000);
         assertThat(both).allMatch(app -> app.destination().status().duplicated());
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/forged-invitation.md")
+    void anInvitationThatAStrangerMadeUpDoesNotHideAPublicAddress() throws Refused {
+        App site = network.relays.get(0).host(keys);
+        App misled = network.relays.get(1).hostUnpublished();
+        misled.tell(site, new byte[1]);
+
+        misled.destination().useInvitation(new SiteInvitation(address, ada.secret(), ben.secret()));
+        misled.destination().connect(address).send(new Message(new byte[1]));
+        network.runUntil(() -> site.received.size() == 2 || !misled.failureReasons.isEmpty());
+
+        assertThat(misled.failureReasons).isEmpty();
     }
 
     private App site(int router, Slot slot, Readers.Invited... invited) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several routers serve one address. */
 final class SlotsTest {
@@ -218,6 +219,15 @@ final class SlotsTest {
         serve(3);
         confirm(6);
         assertThat(sole.received).hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/thief-in-a-free-slot.md")
+    void butWarnsThatItsKeysAreOnlineElsewhere() {
+        App sole = network.relays.get(9).host(keys);
+        serve(3);
+        network.run(120_000);
+        assertThat(isDuplicated(sole)).isTrue();
     }
 
     @Test
