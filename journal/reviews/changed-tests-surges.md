@@ -1,6 +1,6 @@
 # Tests that changed with the cures for surges
 
-[The decision](../decisions/conversations-before-transfers.md) has the cures. [An earlier reading](changes-after-4aca819d.md) found these tests weakened. Nobody else has checked this list yet.
+[The decision](../decisions/conversations-before-transfers.md) has the cures. [An earlier reading](changes-after-4aca819d.md) found these tests weakened. [A later one](second-reading-of-slots.md) checked this list.
 
 ## Restored to `179b17f6`
 
