@@ -1,6 +1,6 @@
 # Tests that changed for slots and invited readers
 
-None lost an assertion, or changed its workload, limits or seed. Each passes a new argument, whose value means "as before".
+None in this table lost an assertion, or changed its workload, limits or seed. Most pass a new argument, whose value means "as before".
 
 | test | change |
 | --- | --- |
@@ -16,3 +16,7 @@ None lost an assertion, or changed its workload, limits or seed. Each passes a n
 
 **The simulator's record of probes changed after a failure.** In seed 45124 of `sim --explore --slots`, one destination probed several restarted slots of one address. Its streams took the slots in turn, so one series kept reaching another's slot,
 and those deliveries were not recorded. Each probe is now recorded for the slot that it reached. Every restarted slot must still be reached by a probe within 45 s.
+
+**`BusyHiddenAddressTest` changed after a failure, and allows a hidden address two more tunnels.** Its control expected transfers to add published tunnels to an address on a relay, which was [the leak](../bugs/leases-show-a-transfer.md).
+It also counted only published tunnels, so it would not have seen the new ones. Both addresses must now keep two published tunnels. The hidden one may have two for transfers beside them, and the control must get more than that, and stops once it has.
+The hidden address's load is the same. It drew 10 paths in all, where [it had drawn 12](../bugs/flood-draws-middle-hops.md) by exchanging its published tunnels.

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class BusyHiddenAddressTest {
     private static final int CHUNK = 256 << 10;
+    private static final int PUBLISHED = 2;
+    private static final int FOR_TRANSFERS = 2;
 
     private final VirtualNetwork network = new VirtualNetwork(4, 20);
 
@@ -21,18 +23,26 @@ class BusyHiddenAddressTest {
         Machine hidden = network.join(network.bootstrap());
         hidden.becomeHiddenServer();
 
-        assertThat(inboundTunnelsUnderLoad(hidden.host())).isEqualTo(2);
-        assertThat(inboundTunnelsUnderLoad(network.relays.getLast().host())).isGreaterThan(2);
+        App address = hidden.host();
+        assertThat(inboundTunnelsUnderLoad(address, Integer.MAX_VALUE)).isLessThanOrEqualTo(PUBLISHED + FOR_TRANSFERS);
+        assertThat(inboundTunnelsUnderLoad(network.relays.getLast().host(), PUBLISHED + FOR_TRANSFERS))
+                .isGreaterThan(PUBLISHED + FOR_TRANSFERS);
     }
 
-    private int inboundTunnelsUnderLoad(App address) throws Refused {
+    /** The most that it has had at once, published or not. The load ends early once that is over {@code enough}. */
+    private int inboundTunnelsUnderLoad(App address, int enough) throws Refused {
         var streams = new ArrayList<Stream>();
         for (Machine stranger : network.relays.subList(0, 3))
             streams.add(stranger.host().connect(address));
         int most = 0;
-        for (long end = network.now() + 40_000; network.now() < end; network.run(100)) {
+        for (long end = network.now() + 40_000; network.now() < end && most <= enough; network.run(100)) {
             for (Stream stream : streams) while (stream.hasRoomFor(CHUNK)) stream.send(new Message(new byte[CHUNK]));
-            most = Math.max(most, address.tunnels().inbound().size());
+            while (address.received.size() > 1) address.received.removeLast(); // They would fill the heap.
+            assertThat(address.tunnels().inbound()).hasSizeLessThanOrEqualTo(PUBLISHED);
+            most = Math.max(
+                    most,
+                    address.tunnels().inbound().size()
+                            + address.tunnels().forTransfers().size());
         }
         assertThat(address.received).isNotEmpty();
         return most;
