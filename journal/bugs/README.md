@@ -10,7 +10,6 @@ Written by `scripts/journal-index`.
 - [A made-up invitation hides a live address from the destination that is given it](forged-invitation.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
 - [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
@@ -271,6 +270,7 @@ Written by `scripts/journal-index`.
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
+- [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
 - [Honest applications, within every limit, exhausted the router's heap](local-buffers.md)
 - [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](locale.md)
 - [`localhost` meant only 127.0.0.1, and SAM refused good clients](localhost-was-only-ipv4.md)

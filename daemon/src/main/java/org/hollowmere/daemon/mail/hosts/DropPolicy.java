@@ -88,7 +88,7 @@ final class DropPolicy {
             boolean replaces = !holdings.holding(entry.id()).isAbsent();
             if (replaces && entry.kind() == DropFormat.ERASURE) return Optional.empty();
             Registration registration = registrationFor(entry, holdings).orElse(null);
-            if (registration == null) return refuse(Reason.NOT_ALLOWED);
+            if (registration == null) return refuse(Reason.CATCHING_UP);
             Grant grant = registration.grant();
             boolean windsDown = entry.kind() == DropFormat.ERASURE || (replaces && !registration.isOpen());
             if (!windsDown && MailPolicy.isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);

@@ -3,6 +3,7 @@ package org.hollowmere.daemon.mail.send;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,11 +79,7 @@ public final class Courier implements AutoCloseable {
         Optional<Entry> found = hosts.get(
                 drop.card(),
                 new Patience(Assurance.ONE_HOST, Assurance.CONFIRMED, retry.multipliedBy(RETRIES_FOR_CARD)));
-        if (found.isEmpty()) {
-            Quorum without = hosts.check(List.of(drop.card()), untilConfirmed(retry.multipliedBy(5), Duration.ZERO))
-                    .where(0, Holding::isAbsent);
-            throw new Refused(isConfirmed(without) ? Reason.NOT_FOUND : whySilent());
-        }
+        if (found.isEmpty()) throw new Refused(whyNoDrop());
         try {
             known = EncryptionKey.read(DropFormat.fields(found.get().bytes()));
         } catch (Malformed _) {
@@ -127,6 +124,8 @@ public final class Courier implements AutoCloseable {
             Entry dearer = isConfirmed(took) || !left.isPositive() ? null : restamp(letters.get(i), took, left);
             if (dearer != null) again.put(i, dearer);
         }
+        if (results.contains(Optional.of(Reason.NOT_FOUND)))
+            Collections.replaceAll(results, Optional.of(Reason.NOT_FOUND), Optional.of(whyNoDrop()));
         Duration left = limit.minus(Futures.since(began));
         if (again.isEmpty() || !left.isPositive()) return results;
         Iterator<Optional<Reason>> later =
@@ -166,9 +165,21 @@ public final class Courier implements AutoCloseable {
         return false;
     }
 
+    /** That there is no such drop takes the word of two hosts that serve. */
+    private Reason whyNoDrop() throws InterruptedIOException {
+        var patience = new Patience(
+                Assurance.ALL, Assurance.CONFIRMED, network.timeouts().retry().multipliedBy(5));
+        return isConfirmed(hosts.check(List.of(drop.card()), patience).where(0, Holding::isAbsent))
+                ? Reason.NOT_FOUND
+                : whySilent();
+    }
+
     private Reason whyNot(Quorum took) {
         return switch (took.whyNot().reason()) {
-            case NOT_ALLOWED -> Reason.NOT_FOUND;
+            case NOT_ALLOWED ->
+                Collections.frequency(took.failures().values(), Refusal.of(Refusal.Reason.NOT_ALLOWED)) > 1
+                        ? Reason.NOT_FOUND
+                        : whySilent();
             case QUOTA, DISK_FULL, PRICE, FAILING -> Reason.PEER_FULL;
             case WRONG_DATE, NOT_HELD -> Reason.TIMEOUT;
             default -> whySilent();
