@@ -216,6 +216,42 @@ class DropStoriesTest {
         return answers;
     }
 
+    /** One run erased the late original as a repeat, at one host. The next met the original first, and erased the resend. */
+    @Test
+    void aMessageAndItsResendAreNotEachErasedAsARepeatOfTheOther() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            SimMachine lone = world.hosts.getFirst().machine;
+            owner.isSlowToErase = true;
+            Runnable rejoin = world.cut(lone, it -> it != sender.machine);
+            Runnable mend = world.cut(sender.machine, it -> it != lone);
+            assertThat(sender.sendAndWait("first", drop, 0, "key")).startsWith("unknown");
+            mend.run();
+            world.sleep(70);
+            assertThat(sender.sendAndWait("again", drop, 0, "key")).isEqualTo("stored");
+            assertThat(owner.readAll()).containsExactly("again/0");
+            rejoin.run();
+            world.sleep(300);
+
+            world.cut(owner.machine, it -> it != lone);
+            rejoin = world.cut(lone, it -> it != owner.machine);
+            owner.isSlowToErase = false;
+            owner.nudge();
+            world.sleep(10);
+            Owner second = owner.onAnotherMachine();
+            assertThat(second.readAll()).hasSize(1);
+            second.goAway();
+            rejoin.run();
+            world.sleep(300);
+
+            assertThat(second.onAnotherMachine().readAll())
+                    .as("it was never acknowledged")
+                    .hasSize(1);
+        });
+    }
+
     @Test
     void strangersPayMoreUntilTheirRoomIsFullAndLeaveThatOfCorrespondentsAndOtherDrops() throws Exception {
         tell(world -> {

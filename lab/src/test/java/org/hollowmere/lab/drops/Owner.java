@@ -52,6 +52,9 @@ final class Owner {
     private final Signal news = Signal.raised();
     private boolean isOpen;
 
+    /** While this is set, it erases nothing. */
+    boolean isSlowToErase;
+
     Owner(World world, Token token) {
         this(world, Seed.generate(world.random), token, true);
     }
@@ -104,6 +107,10 @@ final class Owner {
         news.raise();
     }
 
+    void nudge() {
+        news.raise();
+    }
+
     void beginAck(Read upTo) {
         toAcknowledge.add(upTo);
         news.raise();
@@ -121,6 +128,7 @@ final class Owner {
             isOpen = true;
             for (var shown = pass.readDrop(); !shown.isEmpty(); shown = pass.readDrop())
                 shown.forEach(it -> read.add(new Read(world.now(), it.message())));
+            if (isSlowToErase) return;
             List<Read> batch = List.copyOf(toAcknowledge);
             var acks = new LinkedHashMap<String, Long>();
             batch.forEach(it -> acks.merge(it.message.stream(), it.message.seq(), Math::max));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.Storage.Item;
@@ -141,6 +142,31 @@ final class KeyIndex {
                     letter.seq());
         }
         return true;
+    }
+
+    /**
+     * Of a letter that {@link #claim} has called a repeat. If either is in a drop, a later run may meet the two in the other order,
+     * and without this pin each could be erased as a repeat of the other.
+     */
+    Optional<KeyPin> pinOfOriginal(Parcel parcel, Parcel.Letter repeat) throws StorageFailure {
+        for (KeyPin pin : scratch.query(
+                "SELECT parcel, stored_at, seq FROM keys WHERE digest = ? AND parcel IS NOT NULL",
+                row -> new KeyPin(
+                        new MessageKey(repeat.digest(), row.getLong(2)), ParcelIndex.position(row), row.getLong(3)),
+                repeat.digest())) {
+            boolean mayChangePlaces = !pin.parcel().equals(parcel.position())
+                    && (pin.parcel().isInDrop() || parcel.position().isInDrop());
+            if (mayChangePlaces && !has(pin)) return Optional.of(pin);
+        }
+        return Optional.empty();
+    }
+
+    void writeUnlessRefused(List<KeyPin> pins) throws StorageFailure {
+        if (pins.isEmpty() || !(storage instanceof LogRecovery.Hosts hosts)) return;
+        var _ = MailStore.unlessRefused(() -> {
+            write(pins, hosts.surelyPast());
+            return true;
+        });
     }
 
     /** Takes room for a new key, if there is any. */

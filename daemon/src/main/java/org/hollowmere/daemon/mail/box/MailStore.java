@@ -203,7 +203,7 @@ public final class MailStore implements AutoCloseable {
     }
 
     @FunctionalInterface
-    private interface Work<T> {
+    interface Work<T> {
         T run() throws StorageFailure, Malformed;
     }
 
@@ -489,7 +489,7 @@ public final class MailStore implements AutoCloseable {
     }
 
     /** Mail must be readable even at hosts that have no room left for anything, or it could never be erased. */
-    private static boolean unlessRefused(Work<Boolean> write) throws StorageFailure {
+    static boolean unlessRefused(Work<Boolean> write) throws StorageFailure {
         try {
             return checked(write);
         } catch (StorageFailure e) {

@@ -84,11 +84,15 @@ final class ParcelIndex {
 
         var shown = new ArrayList<Shown>();
         var claimed = new ArrayList<MessageKey>();
+        var originals = new ArrayList<KeyPin>();
         long end = first;
         for (Parcel.Letter letter : parcel.letters()) {
             if (letter.digest().length > 0) {
                 keys.secureOriginalOf(parcel, letter);
-                if (!keys.claim(parcel, letter)) continue;
+                if (!keys.claim(parcel, letter)) {
+                    keys.pinOfOriginal(parcel, letter).ifPresent(originals::add);
+                    continue;
+                }
                 claimed.add(new MessageKey(letter.digest(), parcel.storedAt()));
             }
             end = letter.seq() + 1;
@@ -96,6 +100,7 @@ final class ParcelIndex {
             var message = new StoredMessage(parcel.label(), letter.seq(), parcel.from(), letter.data());
             shown.add(new Shown(message, number == 0 ? 0 : number + letter.seq() - first));
         }
+        keys.writeUnlessRefused(originals); // Before the row that lets their repeats be erased.
         scratch.update(
                 "INSERT INTO parcels VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT DO UPDATE SET pass = max(pass, ?8), spent = ?9",
                 parcel.position(),
