@@ -153,6 +153,7 @@ public final class Chat {
         }
     }
 
+    /** It ends behind the turns that are already queued, which show the last outcomes. */
     private void endIfDone() throws IOException, Problem {
         if (!inputEnded) return;
         if (offline != null) throw new Problem(offline.what(), (offline.hint() + " " + describeWaiting()).strip());
@@ -160,8 +161,10 @@ public final class Chat {
         // A script that failed for an earlier run's message would be run again, and double its own.
         boolean hasWritten = file.outbox.lastMessage() > lastOfEarlierRuns;
         if (file.outbox.hasWaitingAfter(hasWritten ? lastOfEarlierRuns : 0))
-            throw new Problem("Not everything has been stored.", describeWaiting());
-        if (shown >= errand.count && acksAwaited == 0) loop.stop();
+            loop.post(() -> {
+                throw new Problem("Not everything has been stored.", describeWaiting());
+            });
+        else if (shown >= errand.count && acksAwaited == 0) loop.post(loop::stop);
     }
 
     private String describeWaiting() throws IOException {
