@@ -39,9 +39,11 @@ At ccc01354 (seed 52201), with the stricter admission, **1,346 of 3,656** did: 6
 | a first draft | 1.5 | 61010, 61011 | **33 of 2,412**; kept | 20; 23 |
 | transfers keep pace with short messages | 2 | 61020 to 61023 | kept; kept; **41 of 2,617**; kept | 21; **48**; 31; 30 |
 | and short messages earn pages. The surge was cut to 60 s | 2 | 61021, 61022 | kept; kept | 25; 22 |
+| and first writes are combined | 2, on a host that was taking about a third of them | 61030, 61031 | kept; kept | **46**; 34 |
 
 The old code was not run on so few cores that day, so the rows do not compare well. One stream of 30 messages is enough to break R45.
 
 - 61010 also ended with 597 confirmed messages unread, which breaks R22 and R4. Pages were still arriving, half a minute apart. The next row's change is the cure.
-- **The restart of 48 s breaks promise 4.** It was a mailbox with an empty disk. That run had no trace, but in the last row's, such a mailbox sent each of its first writes as a request of its own, since none had been answered yet. They now share one.
+- **The restart of 48 s breaks promise 4.** It was a mailbox with an empty disk. That run had no trace, but in the next row's, such a mailbox sent each of its first writes as a request of its own, since none had been answered yet. They now share one.
   It also opens nine streams at once, and reads the same two pages of 12 kB from all three hosts. That is left.
+  **It was no cure:** one took 45.7 s in the last row, which the judge's margin for its own stalls let pass. A plain address beside it took 25 s. Whether the new windows add to these times is not known.

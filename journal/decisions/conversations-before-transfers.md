@@ -85,5 +85,6 @@ Simulated, seed 71, one run each. The commands are [the earlier ones](one-contro
 | restarts: the slowest of 30 draws, on two drafts | | 36 s |
 
 In `outage`, more of the slowest messages had lost a live tunnel. Doubling past a report was wrongly blamed: limited to reports that came while the window was idle, the p99 was 2,952.
+**The cause is not known**, nor whether another seed shows it. Try three queues for each report again first, and then admission without the reservation. All sixty draws of `OverloadedRestartTest` pass.
 
 **It is not simpler.** The aim was fewer constants and lines, and the controller has gained about 160 lines and three constants.
