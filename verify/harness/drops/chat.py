@@ -11,10 +11,10 @@ from pathlib import Path
 
 from common.application import address, ask
 from common.disks import fresh
-from common.history import digest, ids, note
+from common.history import digest, ids, note, now
 from common.processes import tied
 from common.settings import args, evil, rng
-from common.tasks import spawn, within
+from common.tasks import spawn, until, within
 from drops.hosts import MARK
 from router.backbone import machine
 
@@ -27,18 +27,20 @@ class Chatter:
         self.name, self.token_file, self.sleeps = name, token_file, sleeps
         self.router = machine(name, *["--sleep", "--sleep-seconds", args.sleep_seconds] * sleeps)
         self.friends: list[str] = []
+        self.last_printed = 0.0
 
-    async def run(self, typist: Callable[[Keyboard], Awaitable[None]], ending: str = "quit", now: bool = True) -> str:
+    async def run(self, typist: Callable[[Keyboard], Awaitable[None]], ending: str = "quit", wake: bool = True) -> str:
         """It ends by `quit`, by a `kill` of the chat, or by a `crash` of its router. Gives all that it printed."""
 
         async def listen(screen: asyncio.StreamReader) -> None:
             async for text in screen:
+                self.last_printed = now()
                 printed.append(note("said", who=self.name, run=run, text=text.decode().rstrip("\n")).text)
 
         self.router.start()
         while not (await ask(self.router, "status")).ok:
             await sleep(0.3)
-        wakes, run, printed = now and self.sleeps, next(ids), list[str]()
+        wakes, run, since, printed = wake and self.sleeps, next(ids), now(), list[str]()
         words = "chat", "--data", self.router.dir, "--hosts", self.token_file, "--keep-names", *["--now"] * wakes
         if wakes:
             note("woken", router=self.router.n)
@@ -56,12 +58,15 @@ class Chatter:
         with contextlib.suppress(ProcessLookupError):
             chat.kill()
         await listening
-        note("exited", who=self.name, run=run, ending=ending, code=await chat.wait())
+        note("exited", who=self.name, run=run, since=since, ending=ending, code=await chat.wait())
         return "\n".join(printed)
 
-    async def script(self, *lines: str, linger: float = 0) -> str:
+    async def script(self, *lines: str, quiet: float = 0) -> str:
+        """It first waits until the chat has printed nothing for so many seconds."""
+
         async def typist(enter: Keyboard) -> None:
-            await sleep(linger)
+            self.last_printed = now()
+            await until(lambda: now() >= self.last_printed + quiet, PATIENCE_S)
             for line in lines:
                 enter(line)
 
@@ -86,7 +91,7 @@ class Chatter:
                 await sleep(rng.choice([0, 0.05, 1]) / args.load + 30 * (self.sleeps and rng.random() < 0.1))
                 self._say_something(enter)
 
-        await self.run(typist, evil.choice(["quit", "kill", *["crash"] * (not self.sleeps)]), now=False)
+        await self.run(typist, evil.choice(["quit", "kill", *["crash"] * (not self.sleeps)]), wake=False)
         if not self.sleeps:
             await self.router.stop()
 
@@ -109,4 +114,4 @@ async def introduce(chatters: list[Chatter]) -> None:
     await asyncio.gather(*(c.script(*(f"/add {f} {address[f'chat-{f}']}" for f in c.friends)) for c in chatters))
     for founder in chatters[:1]:
         await founder.script(f"/group {GROUP} {' '.join(founder.friends)}")
-    await asyncio.gather(*(member.script(f"/to {GROUP}", linger=12) for member in chatters[1:]))
+    await asyncio.gather(*(member.script(f"/to {GROUP}", quiet=12) for member in chatters[1:]))

@@ -51,7 +51,7 @@ LINES = {
     "m2": line("typed", 21, who="cem", to="dia", msg="m2"),
     "m3": line("typed", 22, who="cem", to="dia", msg="m3", sum="s"),
     "healed": line("healed", 200),
-    "exited": line("exited", 230, who="cem", ending="quit", code=0),
+    "exited": line("exited", 230, since=220, who="cem", ending="quit", code=0),
     "written": _history("cem", "dia", "you to dia", "m1", "m2"),
     "arrived": _history("dia", "cem", "cem", "m1", "m2"),
     "own copy": line("saved", 291, who="cem", msg="m3", sum="s"),

@@ -71,7 +71,7 @@ class Group:
                 await self._operate("status", online=True)
                 break
             except RuntimeError as error:
-                note("measured", what=str(error))
+                note("operator_waits", what=str(error))
         note("recovered", since=since)
         await old.stop()
 

@@ -51,8 +51,8 @@ async def play() -> None:
     await asyncio.gather(*load)
     await asyncio.gather(*(person.move() for person in people + sleepers))
     await asyncio.gather(*(person.session(None) for person in people + sleepers))
-    for linger in 0, 20:  # All send what they still have, and then all fetch it.
-        await asyncio.gather(*(chatter.script(linger=linger) for chatter in chatters))
+    for quiet in 0, 30:  # All send what they still have, and then all fetch it.
+        await asyncio.gather(*(chatter.script(quiet=quiet) for chatter in chatters))
     await asyncio.gather(*(chatter.record_history() for chatter in chatters))
     end_load(())
     group.search((chatters[0] if chatters else stranger).router)

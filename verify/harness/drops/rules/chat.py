@@ -51,8 +51,8 @@ def a_chat_that_ends_well_has_kept_all(h: DropsRecord) -> Cases:
         if e.t > h.began and (m := MESSAGE.match(e.text) or re.match(r"\[(?P<number>\d+)] Stored", e.text)):
             yield "R88 chat-forgot", (e.who, m["number"]) in numbers, e, e.text
     for e in h.of["exited"]:
-        if e.ending == "quit" and e.t > h.of["healed"][0].t:
-            yield "R88 chat-failed", e.code == 0 or h.during("closed", None, e.t - 120, e.t), e, e.code
+        if e.ending == "quit" and e.since > h.of["healed"][0].t:
+            yield "R88 chat-failed", e.code == 0, e, e.code
 
 
 @rule("R89 chat-not-intact")
