@@ -5,6 +5,7 @@ Written by `scripts/journal-index`.
 ## Open
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
+- [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A crowd of clients that starts with a new network fills its few guards, and keeps them](first-clients-fill-their-guards.md)
 - [A made-up invitation hides a live address from the destination that is given it](forged-invitation.md)
@@ -493,6 +494,7 @@ Written by `scripts/journal-index`.
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
+- [`tip send` runs out of memory with a file of a few megabytes](tip-runs-out-of-heap.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)

@@ -84,10 +84,38 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | ccc01354 | router, the 22 default plans | 52201 | R13, R41, R42, R45; `dead-bootstrap` and `clocks` were void |
 | ccc01354 | router: those two | 52203 | none in `clocks`; `dead-bootstrap` was void again |
 | ccc01354 | newsroom, stopped after 11 minutes | 52202 | T17, T33, T57 |
+| 1d5a8e4c | slots and drops: a short plan of each, to try them | 1, 2 | R75; R78 by the checker's fault |
+| 2a17fa9a | slots: `kills`. drops: `five`, on two cores, which broke off | 81001 | R83 |
+| d0ffd619 | slots: `lines`. drops: `chat`, and `five`, which was stopped | 82001 | R75, R83; R88 and R89 by the checker's fault |
+| d0ffd619 | router: `storm`, `nat`, `bridges`, `floodfills` | 82001 | none |
+| d0ffd619 | newsroom: `hosts`, and `roster`, which was stopped before any story ended | 82001 | T2, T21, T23 |
+
+## 1d5a8e4c to 6c5c0bdf, 2027-01-08
+
+The first checks of slots, invited readers, drops, sleep and chat, whose rows R75 to R89 were written from the documents alone. [The harness itself, and T19, T33, T54 and T57](one-harness-second-reading.md), were judged first.
+The cores were mostly full, the machine's load was 35 to 170, and from about the tenth minute of seed 82001 the hypervisor was seen to take 28 to 45% of the cores' time. So few plans ran, and **their times say little**.
+
+- **R75**, in the trial: the socket refused every invitation, as a mistyped drop. 1c3560e8 mended it.
+- **R75**, in `lines`: [12 of 3,486 new streams took up to 6.9 s](../bugs/failover-is-slow-on-full-cores.md). In `kills`, on two cores of its own, the slowest of 2,932 took 1.8 s.
+- **R83**, in `five` and `chat`: [hosts took minutes to catch up](../bugs/mail-host-catches-up-slowly.md), 3 to 24 streams in 100 failed, and [live drops were called `not_found`](../bugs/live-drop-called-not-found.md).
+- **T2, T21 and T23**: [`tip send` ran out of memory](../bugs/tip-runs-out-of-heap.md). The new claims of T19, T33 and T57 were kept.
+
+In `chat`, all 8,570 messages that were stored through the socket were read, once and in order. **`five` has no verdict on loss**, since neither run reached its last readings. The second was stopped when its group had been closed for six minutes.
+Up to then, each of its 26,781 messages had an outcome in time or lost its connection, and none was doubled or reordered.
+
+The new checkers had five mistakes, and each was mended after the run that showed it. **Their author judged these changes, and nobody else has.**
+
+| mistake | now |
+| --- | --- |
+| R78 wanted `not_found` from floodfills that had only just started, which [deny nothing](../../docs/protocol/netdb.md) | It wants that from the moment when an offline address gets it |
+| A replacement ran `mail-hosts status` once | It repeats that, as the guide says |
+| Faults went on two minutes after the last, though a host was still out | R83 still breaks after two minutes, but the next fault waits for four |
+| A chat got 20 s to fetch its backlog, so 266 messages were called lost, and two files damaged | It runs until it has been silent for 30 s. Started again from that run's disks, the chat fetched all 268 in 11 s, in order |
+| R88 wanted status 0 of a chat that had begun during a fault, and truly said what was not yet stored | Only of those that begin after the faults |
 
 ## ccc01354, 2027-01-08
 
-This is the last check. From there to d44848da the product changed only in [one sentence's condition](../bugs/withheld-reply-called-absent.md), on which no checker has run.
+From there to d44848da the product changed only in [one sentence's condition](../bugs/withheld-reply-called-absent.md), on which no checker has run.
 Of the router's 22 plans, 17 kept every rule, four broke one or two, and **`dead-bootstrap` has no verdict**. No message was lost in silence, doubled or reordered (R1 had 125,050 cases), and no confirmed mail was lost (R22 and R30 had 41,445).
 
 - **R41**, in `nat`, which is new: [a mailbox whose hosts were dead blamed congestion](../bugs/dead-hosts-called-congested.md), and answered 56 s after its restart.
