@@ -8,7 +8,6 @@ Written by `scripts/journal-index`.
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A crowd of clients that starts with a new network fills its few guards, and keeps them](first-clients-fill-their-guards.md)
-- [A made-up invitation hides a live address from the destination that is given it](forged-invitation.md)
 - [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
@@ -17,7 +16,6 @@ Written by `scripts/journal-index`.
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
-- [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
@@ -194,6 +192,7 @@ Written by `scripts/journal-index`.
 - [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
 - [Six subnets among fifty set every clock](floodfills-set-every-clock.md)
 - [Forcing a new host past a wrong clock could hide the loss of two disks](forced-host-hides-loss.md)
+- [A made-up invitation hides a live address from the destination that is given it](forged-invitation.md)
 - [A host could make a desk say that a reply was missing](forged-missing-reply.md)
 - [One hostile host could hide from a source what a removed host and another had lost](forged-takeover.md)
 - [`publish` dropped a silent host that the others had forgotten](forgotten-host-dropped.md)
@@ -305,6 +304,7 @@ Written by `scripts/journal-index`.
 - [A tip that a source meant to send again was hidden as a repeat](meant-tip-taken-for-a-repeat.md)
 - [A peer that confirmed nothing stopped all of a destination's answers](memory-for-sending.md)
 - [A desk that had only its mended vault was taken for no desk](mended-vault-taken-for-no-desk.md)
+- [A message to a drop and its resend could each be erased as a repeat of the other](message-and-resend-erase-each-other.md)
 - [A session init could name two prekeys](mixed-prekey-ids.md)
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
@@ -491,6 +491,7 @@ Written by `scripts/journal-index`.
 - [Three tests believed that they held a mailbox's loading up](test-held-no-loader.md)
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
 - [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
+- [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)

@@ -1,7 +1,7 @@
 # A made-up invitation hides a live address from the destination that is given it
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: InvitedReadersTest
 
 An invitation has a checksum, but no signature, so anyone can write one for any address. The socket takes it wherever it takes an address, even in a `send` that it then rejects.
@@ -12,3 +12,7 @@ From then on that destination looks the address up under the forger's secret, al
 It takes an application that passes a stranger's text as `to` or `address`, such as a bot that replies to an address in a message. The chat takes only drops' addresses. SOCKS gives each login a destination of its own. No private site is opened by it.
 
 The cure is to keep an invitation with the stream or lookup that was given it. Forgetting one that has found nothing is not enough, since a private site may only be offline.
+
+**Fix.** The site signs each invitation. The socket refuses any other, and a destination ignores it. A revoked reader's true invitation can still displace a good one, at a destination that is given both.
+
+The signature first made an invitation too long for a SOCKS password. The site secret, which only locates the record, now has 128 bits.

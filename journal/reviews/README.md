@@ -49,6 +49,7 @@ Written by `scripts/journal-index`.
 - [The promise checkers' special plans, and how their rules changed](promise-checkers.md)
 - [Checks of every promise, on real processes](promise-checks.md)
 - [A second reader](second-reader.md)
+- [A second reading of drops, sleep and the chat](second-reading-of-drops-and-chat.md)
 - [A second reading of slots, private sites and the cures for overload](second-reading-of-slots.md)
 - [A second reading of the congestion controller](second-reading-of-the-controller.md)
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)

@@ -17,7 +17,6 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that only its invited readers can find or reach. */
 final class InvitedReadersTest {
@@ -112,7 +111,6 @@ final class InvitedReadersTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/forged-invitation.md")
     void anInvitationThatAStrangerMadeUpDoesNotHideAPublicAddress() throws Refused {
         App site = network.relays.get(0).host(keys);
         App misled = network.relays.get(1).hostUnpublished();
@@ -136,7 +134,8 @@ final class InvitedReadersTest {
     private App visitor(int router, Readers.Invited reader) {
         App visitor = network.relays.get(router).hostUnpublished();
         visitor.destination()
-                .useInvitation(new SiteInvitation(address, readers().siteSecret(), reader.secret()));
+                .useInvitation(
+                        SiteInvitation.sign(network.crypto, keys, readers().siteSecret(), reader.secret()));
         return visitor;
     }
 

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several routers serve one address. */
 final class SlotsTest {
@@ -222,7 +221,6 @@ final class SlotsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/thief-in-a-free-slot.md")
     void butWarnsThatItsKeysAreOnlineElsewhere() {
         App sole = network.relays.get(9).host(keys);
         serve(3);

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
@@ -71,7 +72,9 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
 
     private static SiteInvitation parseInvitation(String text) throws Rejection {
         try {
-            return SiteInvitation.parse(text);
+            SiteInvitation invitation = SiteInvitation.parse(text);
+            if (!invitation.isAuthentic(new SodiumCrypto())) throw new Malformed("its site has not signed it");
+            return invitation;
         } catch (Malformed e) {
             throw Rejection.of(Reason.BAD_ADDRESS, "That is not an invitation: " + e.getMessage() + ". Copy it again.");
         }

@@ -65,8 +65,8 @@ public record ReaderFile(DataDirectory directory, String name) {
                     : old;
         });
         Seed siteSecret = Readers.of(crypto, keys, list.invited()).siteSecret();
-        return new SiteInvitation(
-                keys.address(crypto), siteSecret, list.named(reader).getFirst().secret());
+        return SiteInvitation.sign(
+                crypto, keys, siteSecret, list.named(reader).getFirst().secret());
     }
 
     public void revoke(String reader) throws Problem {

@@ -105,6 +105,7 @@ class ReaderFileTest {
     void anInvitationSurvivesPastingButNoMistake() throws Exception {
         SiteInvitation invitation = file.invite("ada", false, crypto);
         String text = invitation.revealText();
+        assertThat(text).as("a SOCKS password").hasSizeLessThanOrEqualTo(255);
         String pasted =
                 "\"" + text.substring(0, 72) + "\r\n " + text.substring(72).toUpperCase(Locale.ROOT) + "\".";
         assertThat(SiteInvitation.parse(pasted)).isEqualTo(invitation);

@@ -9,7 +9,7 @@ import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 
 /**
- * Detects that another router is running a destination with the same keys, in the same slot. A floodfill's SUPERSEDED reply is unsigned,
+ * Detects that another router is running a destination with the same keys, in the same slot, or in any if this one has named none. A floodfill's reply is unsigned,
  * so it only triggers a lookup. The evidence is a fresh, signed lease set of another incarnation.
  */
 public final class DuplicateKeyDetector {
@@ -50,12 +50,21 @@ public final class DuplicateKeyDetector {
 
     /** Called when a floodfill claims to hold a version above our own. */
     public void onSuperseded(LeaseSet own) {
+        check(SlotSet.of(own.slot().number()), own.version(), onDuplicate);
+    }
+
+    /** There is no version to outrank, since each slot has its own. */
+    public void onOtherSlots() {
+        check(SlotSet.ALL.without(SlotSet.of(0)), 0, _ -> {});
+    }
+
+    private void check(SlotSet slots, long newerThan, LongConsumer ifFound) {
         if (timers.now() < nextCheckAt) return;
         nextCheckAt = timers.now() + CHECK_INTERVAL_MILLIS;
-        lookups.lookUp(address, own.version(), true, new LookupClient.Listener() {
+        lookups.lookUp(address, newerThan, true, new LookupClient.Listener() {
             @Override
             public SlotSet wanted() {
-                return SlotSet.of(own.slot().number());
+                return slots;
             }
 
             @Override
@@ -63,7 +72,7 @@ public final class DuplicateKeyDetector {
                 if (found.incarnation() == incarnation
                         || !wanted().has(found.slot().number())) return;
                 duplicatedUntil = timers.now() + REMEMBERED_MILLIS;
-                onDuplicate.accept(found.version());
+                ifFound.accept(found.version());
             }
 
             @Override

@@ -95,6 +95,10 @@ public final class LookupClient {
         env.timers().defer(() -> begin(address, waiter));
     }
 
+    public void useIfAuthentic(SiteInvitation invitation) {
+        if (invitation.isAuthentic(env.crypto())) useInvitation(invitation);
+    }
+
     /** Later lookups of its site use it, in place of any other. */
     public void useInvitation(SiteInvitation invitation) {
         if (invitation.equals(invitations.putLast(invitation.site(), invitation))) return;

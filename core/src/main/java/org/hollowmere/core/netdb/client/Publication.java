@@ -55,6 +55,8 @@ public final class Publication {
 
         void onSuperseded();
 
+        void onOtherSlots();
+
         void onRenewals(int outboundTurn, boolean repeated);
 
         /** A replica has shown a record with our signature. Returns whether a higher version will be published. */
@@ -322,7 +324,8 @@ public final class Publication {
     }
 
     private void onReply(Replica replica, long version, NetDbReply reply) {
-        if (reply == NetDbReply.Status.STORED) {
+        if (reply == NetDbReply.Status.STORED || reply == NetDbReply.Status.STORED_BESIDE_OTHERS) {
+            if (reply != NetDbReply.Status.STORED) listener.onOtherSlots();
             replica.suspected = false;
             replica.ackedVersion = Math.max(replica.ackedVersion, version);
             long acks = replicas.stream()

@@ -80,6 +80,9 @@ public final class Publisher implements Publication.Listener {
 
         /** A floodfill claims to hold a version above ours. */
         void onSuperseded(LeaseSet own);
+
+        /** A floodfill claims to have other slots of this address, though this router has named none. */
+        default void onOtherSlots() {}
     }
 
     /** The destination to publish. */
@@ -225,6 +228,11 @@ public final class Publisher implements Publication.Listener {
     public void onSuperseded() {
         superseded = true;
         if (!closed && current != null) listener.onSuperseded(current);
+    }
+
+    @Override
+    public void onOtherSlots() {
+        if (!closed) listener.onOtherSlots();
     }
 
     /**

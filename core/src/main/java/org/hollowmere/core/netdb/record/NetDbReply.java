@@ -75,7 +75,9 @@ public sealed interface NetDbReply {
         /** It holds a higher version. */
         SUPERSEDED,
         /** The floodfill held the record less than a minute ago, so its owner may only be replacing tunnels. */
-        LAPSED
+        LAPSED,
+        /** It has stored the record of a router that names no slot, but has fresh ones of other slots. */
+        STORED_BESIDE_OTHERS
     }
 
     static NetDbReply read(WireReader in) throws Malformed {
@@ -93,7 +95,8 @@ public sealed interface NetDbReply {
 
     /** The kind of request that it most likely answers. */
     default TraceTag.Purpose purpose() {
-        if (this == Status.STORED || this == Status.SUPERSEDED) return TraceTag.Purpose.PUBLICATION;
+        if (this == Status.STORED || this == Status.STORED_BESIDE_OTHERS || this == Status.SUPERSEDED)
+            return TraceTag.Purpose.PUBLICATION;
         return this instanceof Found || this instanceof Denied || this instanceof Status
                 ? TraceTag.Purpose.LOOKUP
                 : TraceTag.Purpose.DIRECTORY;

@@ -147,7 +147,10 @@ class NetDbVectorsTest {
         var secret = new Seed(vectors.input("reader secret", Crypto.KEY));
         Readers readers = Readers.of(crypto, destination, List.of(new Readers.Invited("ada", secret)));
         vectors.hex("site secret", readers.siteSecret().reveal());
-        vectors.text("invitation", new SiteInvitation(address, readers.siteSecret(), secret).revealText());
+        vectors.text(
+                "invitation",
+                SiteInvitation.sign(crypto, destination, readers.siteSecret(), secret)
+                        .revealText());
         DailyKeys keys = DailyKeys.ofPrivateSite(crypto, readers.siteSecret(), day);
         vectors.hex("private blinded key", crypto.blind(address.reveal(), keys.blindingFactor()));
         vectors.willDraw("private key part salt", DailyKeys.SALT);

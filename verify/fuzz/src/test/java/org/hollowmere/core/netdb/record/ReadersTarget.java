@@ -21,7 +21,7 @@ public final class ReadersTarget implements Target {
     public void run(Input in) throws Malformed {
         switch (in.below(4)) {
             case 0 -> SiteInvitation.parse(new String(in.rest(), StandardCharsets.UTF_8));
-            case 1 -> SiteInvitation.parse("hollowmere-reader-" + Base32.encode(in.padded(101)));
+            case 1 -> SiteInvitation.parse("hollowmere-reader-" + Base32.encode(in.padded(148)));
             case 2 -> ReaderTable.read(crypto, new WireReader(in.rest()), new Seed(new byte[Seed.SIZE]));
             default -> {
                 byte[] bytes = in.rest();
