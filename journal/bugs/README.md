@@ -5,6 +5,7 @@ Written by `scripts/journal-index`.
 ## Open
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
+- [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A crowd of clients that starts with a new network fills its few guards, and keeps them](first-clients-fill-their-guards.md)
@@ -12,6 +13,7 @@ Written by `scripts/journal-index`.
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
+- [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
@@ -340,7 +342,6 @@ Written by `scripts/journal-index`.
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
 - [Each outage showed an unlisted router to two more relays](outages-add-up.md)
-- [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
 - [`newsroom page` printed an invitation to removed hosts](page-with-old-invitation.md)

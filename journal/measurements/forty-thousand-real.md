@@ -43,3 +43,17 @@ At 30 to a core the last two both confirmed everything, with a p99 of 0.94 times
 ## The rehearsal again
 
 The question: does [the cure](../decisions/lateness.md), which has been shown only in the simulator, stop the collapse on those machines? One machine cannot hold that network. The prediction is a bad minute, and then recovery.
+
+**It did not.** One run at 18f36fb0, for 4.7 core-hours, with the power lost after 158 s. These machines were slower: their hosts took 16, 8 and 3% of their time. So the two runs do not compare.
+
+| | first run | second |
+| --- | --- | --- |
+| the two larger machines while calm | 31 to 62% busy | 56 to 92% |
+| after the power loss | 96 to 99%, to the end | the same |
+| failed messages, all from the power loss on | 38% | 30% |
+| builds; live tunnels given up | 161,984; 10,516 | 63,757; 4,926 |
+| restarts over 45 s, of 341 | 87 | 91 |
+| violations of promise 1. Those that were read were all late outcomes or replies | 32 | 43 |
+
+The first machine was also full for 130 s at the start, and did recover from that. After the power loss, [the network did not](../bugs/collapse-on-full-cores.md).
+So 20 routers to a core do not survive the loss of a fifth. Whether they survive a tenth, under `nice`, is the next question, and must be answered before the full run.
