@@ -19,6 +19,7 @@ Written by `scripts/journal-index`.
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [`tip send` can go on without consent, if a host comes back just after its warning](tip-sent-without-consent.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)

@@ -23,3 +23,5 @@ A few thread dumps suggest two causes. Neither has been tested.
 - The host with the old disk was in `Copier.follow`, which ends only at a last page none of whose records has since been erased. While mail and acks arrive, that end moves.
 
 A cure for the second would stop at the place that the donor's log had reached when the round began. That changes [the argument for catching up](../../docs/protocol/store.md#catching-up), so its model must change first.
+
+At 635b8825, with seed 83001, empty hosts took 109 to 157 s in `two`, and one with its own disk 62 s. No message failed. In `chat` they took 66 and 108 s, and under the lighter load of `five-apart` 32 to 48 s.

@@ -89,6 +89,33 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | d0ffd619 | slots: `lines`. drops: `chat`, and `five`, which was stopped | 82001 | R75, R83; R88 and R89 by the checker's fault |
 | d0ffd619 | router: `storm`, `nat`, `bridges`, `floodfills` | 82001 | none |
 | d0ffd619 | newsroom: `hosts`, and `roster`, which was stopped before any story ended | 82001 | T2, T21, T23 |
+| d0ffd619 | drops: `sleep` | 82001 | none |
+| 6c5c0bdf | router: `operators`, `clocks`, `mail`, `manners`. newsroom: `hostile-of-two` | 82001 | none |
+| 635b8825 | slots: `kills`, `lines` | 83001 | none |
+| 635b8825 | drops: `two`, `five-apart`, `chat`, `sleep` | 83001 | R83; R79 by the checker's fault. Both in `two` |
+| 635b8825 | router: `storm`, `defaults`, `freeze` | 83001 | none |
+| 635b8825 | newsroom: `load3`, and three stories | 83001 | T20 |
+
+## 635b8825, 2027-01-08
+
+This is the last check, and it is partial. The cores were nearly full, at a machine load of 12 to 110, and at first the hypervisor took a fifth of their time.
+
+| plan | what it did | broken |
+| --- | --- | --- |
+| slots `kills`, `lines` | 6,827 streams were opened while a slot was out. Each was confirmed, the slowest in 2.1 s | none |
+| drops `two` | 33,052 messages were stored, under nine faults of hosts. None failed | R83, R79 |
+| drops `five-apart` | 5,276 were stored, under nine faults, and all were read | none |
+| drops `chat` | 6,165 were stored and read. 1,133 more were typed into chats, 24 of which were killed or lost their router | none |
+| drops `sleep` | 3,793 were stored and read. With `chat`, 15 sleeps had no packet | none |
+| newsroom `load3` | 15 tips and 3 replies were confirmed, under 12 faults | T20 |
+
+- **T20**, which is new: [a tip was sent without consent](../bugs/tip-sent-without-consent.md).
+- **R83**: three empty hosts [took 152 to 157 s to catch up](../bugs/mail-host-catches-up-slowly.md).
+- **R79 called 7,012 messages lost, and they were not.** The plan ends its last reading after two minutes, and both owners were then still being shown about 60 messages a second.
+  The network was started again from that run's disks, and a script read on. Every one came, or a resend with its key, once and in order, and nothing that had been acknowledged. **The plan still has this fault**: it should read until mail stops coming.
+- No rule forbids this: in `sleep`, two calls that overlapped a host's replacement lasted 113 and 143 s, where others took 23 to 46 s.
+
+**Not run on this commit:** drops `five`, which has never reached its end; 19 of the router's 22 usual plans, among them `surge` and `two-cores`, which broke at ccc01354; every plan that runs only when named, but `five-apart`; `load2` and all other stories; `audit`, `bridges`, `siege` and the power cuts.
 
 ## 1d5a8e4c to 6c5c0bdf, 2027-01-08
 
