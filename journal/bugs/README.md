@@ -19,7 +19,6 @@ Written by `scripts/journal-index`.
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [`tip send` can go on without consent, if a host comes back just after its warning](tip-sent-without-consent.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
@@ -498,6 +497,7 @@ Written by `scripts/journal-index`.
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
 - [`tip send` runs out of memory with a file of a few megabytes](tip-runs-out-of-heap.md)
+- [`tip send` can go on without consent, if a host comes back just after its warning](tip-sent-without-consent.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)

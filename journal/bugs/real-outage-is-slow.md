@@ -43,3 +43,10 @@ it pays about 100 µs for each packet in or out. A line's `packet_us` now says s
 **Wrong guesses:** that trains under-measured the lines; that false stalls replaced the tunnels; that drawing paths was a hot spot.
 
 Cores that are fuller still caused [a collapse with another cause](../decisions/lateness.md).
+
+**The whole scenario afterwards**, at 635b8825, on 24 cores that were at most 75% busy, with two new seeds. Nothing failed, and no promise broke. The target of 1.5 times the floor is still missed.
+
+| seed | p50; p90; p99, ms | over the floor | worst minute's p99, ms | builds tried; refused |
+| --- | --- | --- | --- | --- |
+| 9301 | 733; 1,074; 2,407 | 1.55 | 6,803 | 6,752; 531 |
+| 9302 | 689; 1,038; 3,479 | 2.24 | 7,098 | 6,789; 1,487 |

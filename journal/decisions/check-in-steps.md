@@ -12,3 +12,9 @@
 
 **Not reached:** ten minutes. The newsroom's unit tests take about that long by themselves, and the tests on real processes, which wait for them, six to eight more.
 Running the two together was not tried: those tests allow no failure, and starved routers time out.
+
+## Steps in virtual time now fill idle cores
+
+They run at the lowest priority, so the tests on real processes wait only for the unit tests that use real clocks. Spin's searches run side by side.
+Stretching passphrases was 47% of `TruthfulnessTest`'s samples, so the fixture now computes each hash once: 93 CPU-seconds became 52, though the first had a profiler attached. Another collector, or compact headers, gained a core test nothing.
+With 220 more tests, the whole took 867 s on 24 cores beside other work.

@@ -60,6 +60,21 @@ class OneHostTest {
     }
 
     @Test
+    void aSourceWhoHasNotAgreedSendsNothingThoughTheOtherHostBeginsToCatchUp() throws Exception {
+        newsroom.stop(2);
+        SourceSession visit = newsroom.visitWithoutReading(source);
+        assertThat(visit.rosterWarning()).isPresent();
+        newsroom.network.tap = (_, _, request) -> {
+            if (newsroom.parse(request) instanceof Request.Compare) throw new IOException("cut");
+        };
+        newsroom.start(2);
+        newsroom.awaitState(2, Standing.State.CATCHING_UP);
+
+        assertThatThrownBy(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))
+                .hasMessage(Text.problem("unchecked_roster").getMessage());
+    }
+
+    @Test
     void aSourceWhoHasAgreedInAdvanceIsShownAWarningThatIsNew() throws Exception {
         SourceSession visit = newsroom.visit(source);
         visit.allowProvisional(true);
