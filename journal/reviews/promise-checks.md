@@ -112,7 +112,7 @@ This is the last check, and it is partial. The cores were nearly full, at a mach
 - **T20**, which is new: [a tip was sent without consent](../bugs/tip-sent-without-consent.md).
 - **R83**: three empty hosts [took 152 to 157 s to catch up](../bugs/mail-host-catches-up-slowly.md).
 - **R79 called 7,012 messages lost, and they were not.** The plan ends its last reading after two minutes, and both owners were then still being shown about 60 messages a second.
-  The network was started again from that run's disks, and a script read on. Every one came, or a resend with its key, once and in order, and nothing that had been acknowledged. **The plan still has this fault**: it should read until mail stops coming.
+  The network was started again from that run's disks, and a script read on. Every one came, or a resend with its key, once and in order, and nothing that had been acknowledged. The plan now reads until mail stops coming, and has not been run since.
 - No rule forbids this: in `sleep`, two calls that overlapped a host's replacement lasted 113 and 143 s, where others took 23 to 46 s.
 
 **Not run on this commit:** drops `five`, which has never reached its end; 19 of the router's 22 usual plans, among them `surge` and `two-cores`, which broke at ccc01354; every plan that runs only when named, but `five-apart`; `load2` and all other stories; `audit`, `bridges`, `siege` and the power cuts.

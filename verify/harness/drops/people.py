@@ -98,7 +98,9 @@ class Person:
                     await writing()
                     writer.cancel()
                 else:
-                    await until(lambda: not unread[self.dest], RECOVER_S)
+                    waiting = unread[self.dest]
+                    while (left := len(waiting)) and await until(lambda: len(waiting) < left, RECOVER_S):
+                        pass
                     await sleep(8)  # For any mail that should not come.
                     note("read_all", to=self.dest)
                 self.answers = False
