@@ -1,7 +1,7 @@
 # Transfers at the speed of the line
 
 2027-01-08. *Simulated* means `lab transfers scenarios/transfers/internet.json --simulated`, and *real* the same without that option. The senders have 100 Mbit/s, and times are medians in seconds.
-*Old* is the tree just after [the one controller](one-controller.md) was merged.
+*Old* is the tree just after [the one controller](one-controller.md) was merged. [A later entry](a-transfers-first-seconds.md) has newer figures.
 
 ## The problem
 

@@ -56,7 +56,7 @@ Simulated, `sim scenarios/four-slots.json --crypto stand-in` confirmed all of 91
 
 ### Turning the compiler on later
 
-All lost on paper.
+All these lost on paper. [Another way was found later](compiler-on-demand.md), and has the figures for the options that ship.
 
 | option | why not |
 | --- | --- |

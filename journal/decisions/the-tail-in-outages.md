@@ -1,6 +1,6 @@
 # The tail in outages
 
-**The faults below are mended. The options are not in the tree, apart from the cap on shedding, and nor is [a second version of them](#a-second-version).** Their first code is `e7c05366^..8f61c1f4`, and "kept" in the tables means kept there.
+**The faults below are mended. The first version of the options is not in the tree, apart from the cap on shedding. Most of [the second](#a-second-version) was [applied later](leaving-bad-relays-sooner.md).** Their first code is `e7c05366^..8f61c1f4`, and "kept" in the tables means kept there.
 It was not applied. A hostile hop that stalled a tunnel would have drawn two to five new middle hops, and a third published tunnel [can date an address's traffic](../bugs/leases-date-a-transfer.md).
 
 2027-01-08. Simulated with stand-in cryptography.

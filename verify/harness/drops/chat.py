@@ -65,8 +65,10 @@ class Chatter:
         """It first waits until the chat has printed nothing for so many seconds."""
 
         async def typist(enter: Keyboard) -> None:
-            self.last_printed = now()
+            since = self.last_printed = now()
             await until(lambda: now() >= self.last_printed + quiet, PATIENCE_S)
+            if quiet:
+                note("fell_quiet", who=self.name, since=since)
             for line in lines:
                 enter(line)
 

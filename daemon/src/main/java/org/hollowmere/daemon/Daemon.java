@@ -28,6 +28,8 @@ import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
+import org.hollowmere.daemon.jvm.HugeCodePages;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.daemon.serve.Sites;
@@ -78,7 +80,9 @@ public final class Daemon implements AutoCloseable {
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
         traffic = new TrafficMeter(loop, disk, role.listed() ? directory.trafficFile() : null, settings.monthlyCap());
-        new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
+        watchHeap();
+        HugeCodePages.start(loop, disk);
+        OptimisingCompiler.releaseUnderLoad(loop);
         LocalMemory memory = LocalMemory.of(Runtime.getRuntime().maxMemory());
         var arrivals = new Budget(memory.arrivals());
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);
@@ -109,6 +113,13 @@ public final class Daemon implements AutoCloseable {
                 memory));
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
+    }
+
+    private void watchHeap() {
+        Runtime jvm = Runtime.getRuntime();
+        var gauge = new HeapGauge(
+                jvm.maxMemory(), () -> jvm.totalMemory() - jvm.freeMemory(), System::gc, loop.router()::reportLiveHeap);
+        new HeapTrimmer(loop, jvm::totalMemory, gauge::isNearlyFull, gauge::collect).start();
     }
 
     public static Daemon start(Settings settings) throws Problem {

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.node.Reactor;
@@ -32,14 +33,16 @@ final class HeapTrimmer {
 
     private final Reactor reactor;
     private final LongSupplier heapBytes;
+    private final BooleanSupplier nearlyFull;
     private final Runnable collect;
     private final Timer timer;
     private long trimmedBytes;
     private long trimmedAt;
 
-    HeapTrimmer(Reactor reactor, LongSupplier heapBytes, Runnable collect) {
+    HeapTrimmer(Reactor reactor, LongSupplier heapBytes, BooleanSupplier nearlyFull, Runnable collect) {
         this.reactor = reactor;
         this.heapBytes = heapBytes;
+        this.nearlyFull = nearlyFull;
         this.collect = collect;
         trimmedBytes = heapBytes.getAsLong();
         trimmedAt = reactor.now();
@@ -55,6 +58,7 @@ final class HeapTrimmer {
         long waited = reactor.now() - trimmedAt;
         boolean grown = heap >= trimmedBytes + trimmedBytes / 4;
         if (waited >= (trimmedBytes > USUAL_HEAP_BYTES ? LARGE_HEAP_INTERVAL_MILLIS : LONGEST_INTERVAL_MILLIS)
+                || nearlyFull.getAsBoolean()
                 || heap >= Math.max(2 * trimmedBytes, BUSY_HEAP_BYTES)
                 || (grown && (heap > USUAL_HEAP_BYTES || waited >= SHORTEST_INTERVAL_MILLIS))) {
             collect.run();

@@ -19,7 +19,7 @@ class HeapTrimmerTest {
     private int collections;
 
     HeapTrimmerTest() {
-        new HeapTrimmer(reactor, () -> live + garbage, this::collect).start();
+        new HeapTrimmer(reactor, () -> live + garbage, () -> false, this::collect).start();
     }
 
     /** At 100 MB a second, a look once a second would happen to come in time. */

@@ -13,7 +13,7 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 /** Threads for key agreements and proofs of work. They exist only while there is work, so a quiet router has none. */
 final class CryptoThreads implements CryptoWorkers {
     /** More threads would produce results faster than the router's thread can use them. */
-    private static final int MAX_THREADS = 3;
+    private static final int MAX_THREADS = 5;
 
     private static final long IDLE_SECONDS = 10;
 

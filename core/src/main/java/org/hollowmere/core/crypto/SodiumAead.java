@@ -24,6 +24,10 @@ final class SodiumAead implements Aead {
             Sodium.signature(ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
     private static final MethodHandle XOR = Sodium.signature(ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_INT, ADDRESS);
     private static final MemorySegment CHACHA20 = Sodium.function("crypto_stream_chacha20_ietf_xor_ic");
+    private static final MemorySegment CHACHA_POLY_ENCRYPT =
+            Sodium.function("crypto_aead_chacha20poly1305_ietf_encrypt");
+    private static final MemorySegment CHACHA_POLY_DECRYPT =
+            Sodium.function("crypto_aead_chacha20poly1305_ietf_decrypt");
 
     /** A null pointer. */
     private static final long NONE = 0;
@@ -39,20 +43,21 @@ final class SodiumAead implements Aead {
     private final MemorySegment encrypt;
     private final MemorySegment decrypt;
 
-    private SodiumAead(String encrypt, String decrypt) {
-        this.encrypt = Sodium.function(encrypt);
-        this.decrypt = Sodium.function(decrypt);
+    private SodiumAead(MemorySegment encrypt, MemorySegment decrypt) {
+        this.encrypt = encrypt;
+        this.decrypt = decrypt;
     }
 
     /** RFC 8439. */
     static SodiumAead chaChaPoly() {
-        return new SodiumAead("crypto_aead_chacha20poly1305_ietf_encrypt", "crypto_aead_chacha20poly1305_ietf_decrypt");
+        return new SodiumAead(CHACHA_POLY_ENCRYPT, CHACHA_POLY_DECRYPT);
     }
 
     /** Null without the processor's AES instructions, since tables in their place would leak the key through timing. */
     static @Nullable SodiumAead aesGcm() {
         if (Sodium.call(Sodium.function("crypto_aead_aes256gcm_is_available")) == 0) return null;
-        return new SodiumAead("crypto_aead_aes256gcm_encrypt", "crypto_aead_aes256gcm_decrypt");
+        return new SodiumAead(
+                Sodium.function("crypto_aead_aes256gcm_encrypt"), Sodium.function("crypto_aead_aes256gcm_decrypt"));
     }
 
     @Override

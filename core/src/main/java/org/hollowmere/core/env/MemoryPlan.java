@@ -3,7 +3,7 @@ package org.hollowmere.core.env;
 /**
  * Divides a router's heap among everything that others can make it keep. Each use derives its limits from its share, and
  * refuses new work when that is spent. The shares are fixed, so no flood can take the memory of another use, and what
- * they leave is the collector's.
+ * they leave is the collector's. Only streams may borrow what is empty, and they end when it is wanted.
  *
  * <p>Only a popular address or a fast transfer needs more than the {@link #BASE} heap. So what the {@link #SHIPPED} one has
  * beyond that is for those alone, and a flood of anything else makes a router no larger. A yet larger heap enlarges every share.
@@ -96,6 +96,11 @@ public record MemoryPlan(long heapBytes, boolean client, boolean onlyRelays) {
         return (heapBytes - forCrowds - forOpenStreams) / 1000 * (client ? use.clientShare : use.share)
                 + forCrowds / 1000 * (onlyRelays ? use.shareForRelaying() : use.shareForCrowds())
                 + forOpenStreams / 1000 * use.shareForOpenStreams();
+    }
+
+    /** What all uses may hold together. */
+    public long mostLiveBytes() {
+        return heapBytes / 5 * 4;
     }
 
     /** How many things of this size the share holds. */

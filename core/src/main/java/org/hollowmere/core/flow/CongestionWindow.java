@@ -205,6 +205,11 @@ public final class CongestionWindow {
         recoveredAt = Math.max(recoveredAt, other.recoveredAt);
     }
 
+    /** Skips its first doubling, unless a queue has ever been reported. */
+    public void startDoubled() {
+        if (quietAt == Long.MIN_VALUE && !terms.wide) size = Math.max(size, 2.0 * terms.firstSize);
+    }
+
     public void carryAtLeast(double bytesPerSecond) {
         size = Math.max(size, bytesPerSecond * roundTripMillis() / 1000);
     }

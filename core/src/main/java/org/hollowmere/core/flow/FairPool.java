@@ -36,6 +36,7 @@ public final class FairPool<T> {
     /** Those that hold something. */
     private final LinkedHashSet<Group> groups = new LinkedHashSet<>(2);
 
+    private long loan;
     private long held;
     private int size;
 
@@ -60,12 +61,27 @@ public final class FairPool<T> {
     }
 
     public long capacity() {
-        return capacity;
+        return capacity + loan;
     }
 
     /** What one group should hold at most. */
     public long groupLimit() {
-        return groupLimit;
+        return groupLimit + loan;
+    }
+
+    public long loan() {
+        return loan;
+    }
+
+    /** The least loan with which all that is held would fit. */
+    public long loanInUse() {
+        long largest = groups.stream().mapToLong(Group::held).max().orElse(0);
+        return Math.max(0, Math.max(largest - groupLimit, held - capacity));
+    }
+
+    /** A loan raises the capacity, and each group's limit. The caller revokes what no longer fits. */
+    public void setLoan(long amount) {
+        loan = amount;
     }
 
     public long held() {

@@ -27,6 +27,12 @@ final class PowDifficulty {
     /** How much of what is admitted may have paid its way past the share, before the price rises. */
     private static final double PART_FOR_PAID = 0.25;
 
+    /**
+     * The hashes a second, in bits, for which those who hold all places keep them. It is what outbidding every newcomer costs at
+     * an address with 4,000 places. Among 100,000 holders each pays under a second for a notice, so no honest one is outbid.
+     */
+    private static final int EFFORT_OF_ALL_HOLDERS = 30;
+
     private static final double FALL_PER_SECOND = 2;
 
     /** Below 1 nothing need be paid, so this allows a burst of 2.5 s. */
@@ -45,6 +51,7 @@ final class PowDifficulty {
     private double price = LOWEST_PRICE;
     private long pricedAt;
     private long askUntil = Long.MIN_VALUE;
+    private long soldOutUntil = Long.MIN_VALUE;
     private int admitted;
     private int admittedBefore;
 
@@ -86,6 +93,22 @@ final class PowDifficulty {
         return true;
     }
 
+    int renewalQuote() {
+        return Math.min(quote(), mostForRenewal());
+    }
+
+    /** A renewal competes with session inits, but only until the price has reached its ceiling. */
+    boolean admitsRenewal(int work) {
+        if (price() < mostForRenewal() || work < mostForRenewal()) return admits(work, true, 0);
+        soldOutUntil = timers.now() + 2 * REVIEW_MILLIS;
+        return true;
+    }
+
+    /** Whether holders pay the most that is asked of them, so that no higher price will free a place. */
+    boolean isSoldOut() {
+        return timers.now() < soldOutUntil;
+    }
+
     /** Only honest senders respect the share, so whenever it bars any, they must be able to pay instead. */
     void onBarring() {
         keys.ask(quote());
@@ -100,6 +123,11 @@ final class PowDifficulty {
         double perSecond = Math.max(placesPerSecond.getAsDouble(), crowded ? 0 : PART_FOR_PAID * admittedBefore);
         price = price() + FALL_PER_SECOND / perSecond;
         pricedAt = timers.now();
+    }
+
+    private int mostForRenewal() {
+        int notices = (int) (SessionManager.Acceptor.NOTICES_PER_SALE * placesPerSecond.getAsDouble());
+        return EFFORT_OF_ALL_HOLDERS - (Integer.SIZE - Integer.numberOfLeadingZeros(notices));
     }
 
     private double price() {

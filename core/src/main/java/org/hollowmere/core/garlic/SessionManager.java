@@ -30,6 +30,9 @@ public final class SessionManager {
 
     /** Takes the sessions that peers open, and bounds their number. */
     public interface Acceptor {
+        /** Holders are asked to renew faster than places are sold, so the price rises for as long as they all pay. */
+        int NOTICES_PER_SALE = 2;
+
         boolean hasRoom();
 
         /**
@@ -58,6 +61,7 @@ public final class SessionManager {
             return new SharedBuffer(Long.MAX_VALUE);
         }
 
+        /** Also called with no room, if none will come free. The peer should then be told at once. */
         Reader accept(GarlicSession session, Address peer, long incarnation);
     }
 
@@ -129,13 +133,13 @@ public final class SessionManager {
 
     /** For the responder: the effort to ask for a renewal. */
     public int renewalEffort() {
-        return responder.difficulty().quote();
+        return responder.difficulty().renewalQuote();
     }
 
     /** For the responder: whether the stamp buys a place, in competition with session inits. */
     public boolean admitsRenewal(GarlicSession session, long nonce, long stamp) {
         int work = env.crypto().work(renewalChallenge(session.receiveTag(), nonce), stamp);
-        return responder.difficulty().admits(work, true, 0);
+        return responder.difficulty().admitsRenewal(work);
     }
 
     /** Erases a session's keys. */

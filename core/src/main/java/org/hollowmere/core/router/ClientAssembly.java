@@ -43,6 +43,7 @@ final class ClientAssembly implements Assembly {
         var exposure = new PathPolicy.Exposure(
                 proxies.exposedTo(), this::backupHolders, () -> bridges(lower, witnesses), errand);
         circuits = lower.newCircuits(netDb, guardRule(profile, savedGuards), exposure);
+        netDb.onFirstRelays(circuits::buildFirstTunnels);
         backups = profile.isVisitor()
                 ? null
                 : lower.newBackups(new BackupView(lower.internet(), netDb, circuits, proxies));

@@ -38,6 +38,10 @@ final class HostedDestinations {
                 new StreamPartitions(env.timers(), env.memory(), setup.config().maxAddresses());
     }
 
+    void onLiveHeap(long bytes) {
+        streamMemory.onSpareHeap(env.memory().mostLiveBytes() - bytes);
+    }
+
     HostedDestination open(Assembly on, Seed keys, boolean publish, Destination.Listener listener) throws Refused {
         Address address = keys.address(setup.crypto());
         if (destinations.containsKey(address) || tunnelHeadroom() < TunnelPool.MIN_TUNNELS) {

@@ -54,6 +54,9 @@ public interface Router {
     /** Reports the driver's event-loop lag, about once a second. A router that is short of CPU refuses builds. */
     void reportLag(long millis);
 
+    /** Reports how much of the heap is in use after a full collection. A crowd's streams may borrow the rest. */
+    void reportLiveHeap(long bytes);
+
     /**
      * Offers only this much of the uplink, and refuses the tunnels that do not fit. Those already accepted keep their
      * reservations, so call it every few seconds, for the sending rate to follow as they end.

@@ -185,6 +185,11 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     @Override
+    public void reportLiveHeap(long bytes) {
+        router.reportLiveHeap(bytes);
+    }
+
+    @Override
     public void reportLag(long millis) {
         router.reportLag(millis);
     }

@@ -56,6 +56,19 @@ class CongestionWindowTest {
     }
 
     @Test
+    void aTransferStartsWithTwiceTheWindowUnlessAQueueWasEverReported() {
+        var fresh = new CongestionWindow(timers, TERMS, () -> 2_000, () -> {});
+        var reported = new CongestionWindow(timers, TERMS, () -> 2_000, () -> {});
+        double first = fresh.bytesPerSecond();
+        reported.onDropped();
+        pass(60_000);
+        for (int datagram = 0; datagram < 3; datagram++)
+            List.of(fresh, reported).forEach(CongestionWindow::startDoubled);
+        assertThat(fresh.bytesPerSecond()).isEqualTo(2 * first);
+        assertThat(reported.bytesPerSecond()).isEqualTo(first);
+    }
+
+    @Test
     void noReportsStopItAndItRecoversWhenTheyEnd() {
         var window = new CongestionWindow(timers, TERMS, () -> 60_000, () -> {});
         int sent = 0;

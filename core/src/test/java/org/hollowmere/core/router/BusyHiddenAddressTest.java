@@ -15,6 +15,9 @@ class BusyHiddenAddressTest {
     private static final int PUBLISHED = 2;
     private static final int FOR_TRANSFERS = 2;
 
+    /** What this load drew, in both directions, from an address that could keep only four tunnels. */
+    private static final int PATHS = 12;
+
     private final VirtualNetwork network = new VirtualNetwork(4, 20);
 
     /** Each middle hop of a new tunnel learns one of the guards. */
@@ -25,6 +28,7 @@ class BusyHiddenAddressTest {
 
         App address = hidden.host();
         assertThat(inboundTunnelsUnderLoad(address, Integer.MAX_VALUE)).isLessThanOrEqualTo(PUBLISHED + FOR_TRANSFERS);
+        assertThat(address.paths).hasSizeLessThanOrEqualTo(PATHS);
         assertThat(inboundTunnelsUnderLoad(network.relays.getLast().host(), PUBLISHED + FOR_TRANSFERS))
                 .isGreaterThan(PUBLISHED + FOR_TRANSFERS);
     }

@@ -36,6 +36,24 @@ class ClientOnlyTest {
         assertThat(client.router().status().relayedTunnels()).isZero();
     }
 
+    /** Its hops could otherwise tell that a source has just started. A build and an echo each cross six links of 25 ms. */
+    @Test
+    void anErrandsFirstTunnelsWaitForTheirEchoesLikeAnyOthers() throws Exception {
+        var network = new VirtualNetwork(6, 6);
+        App recipient = network.relays.getFirst().host();
+        Machine client = network.join(network.bootstrap());
+        client.becomeClient();
+        client.hostUnpublished();
+        network.run(5_000);
+        network.uplinkDelays.put(client.endpoint, 400);
+
+        long openedAt = network.now();
+        App source = client.hostUnpublished();
+
+        assertThat(network.now() - openedAt).isGreaterThanOrEqualTo(2 * (400 + 6 * 25));
+        source.tell(recipient, new byte[] {1});
+    }
+
     /** The error of its wall clock would identify the machine on another network and under another key. */
     @Test
     void aClientAnswersNoQuestionFromARouterThatItDials() {

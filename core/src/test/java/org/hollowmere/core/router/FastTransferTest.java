@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One stream between lines of 100 Mbit/s, in virtual time, with a round trip of 0.7 s. */
 @Tag("slow")
@@ -49,6 +50,26 @@ class FastTransferTest {
                 .as("16 MiB more, which take the line 1.9 s")
                 .isLessThan(2_500);
         assertThat(sender.paths.size() + receiver.paths.size() - paths).isLessThanOrEqualTo(8);
+    }
+
+    /** The receiver used to wait until 256 KiB of a byte stream's frames had come, and then for its new tunnels' echoes. */
+    @Test
+    void shortMessagesGetWideTunnelsOneBuildAfterTheFirstArrive() throws Refused {
+        stream.send(new Message(new byte[1]));
+        network.run(5_000);
+        long began = network.now();
+        while (stream.hasRoomFor(16 << 10)) stream.send(new Message(new byte[16 << 10]));
+        while (receiver.tunnels().forTransfers().isEmpty() && network.now() < began + 5_000) network.run(10);
+        assertThat(network.now() - began).isLessThan(1_000);
+    }
+
+    @Test
+    void aWideTunnelThatNeverEchoesIsDroppedThoughItWasInUse() throws Refused {
+        stream.send(new Message(piece(sent++)));
+        for (int i = 0; i < 1_000 && receiver.tunnels().forTransfers().isEmpty(); i++) network.run(10);
+        Tunnel unproven = receiver.tunnels().forTransfers().getFirst();
+        assertThatItSurvivesTheDeathOf(unproven, 2);
+        assertThat(unproven.isInService()).isFalse();
     }
 
     /** Anyone with a newsroom's invitation could see its hosts' leases turn wide, and so when a tip with files came. */
@@ -116,7 +137,18 @@ class FastTransferTest {
         Tunnel tunnel = inbound
                 ? receiver.tunnels().inbound().getFirst()
                 : sender.callingTunnels().outbound().getFirst();
+        assertThatItSurvivesTheDeathOf(tunnel, hop);
+    }
 
+    /** The published tunnels carry only a transfer's first second. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void andOfOneInATunnelThatWasBuiltForIt(int hop) throws Refused {
+        var _ = millisUntilReceived(8);
+        assertThatItSurvivesTheDeathOf(receiver.tunnels().forTransfers().getFirst(), hop);
+    }
+
+    private void assertThatItSurvivesTheDeathOf(Tunnel tunnel, int hop) throws Refused {
         network.cutOff.add(((OwnedTunnel) tunnel).circuit.hops.get(hop).endpoint());
 
         assertThat(millisUntilReceived(24)).isLessThan(15_000);

@@ -30,7 +30,7 @@ class StreamVectorsTest {
         assertThat(IntStream.range(0, 100).filter(ack::covers)).containsExactly(38, 66, 68, 69);
         cloves("ack", new Cloves(ack, null, List.of(), List.of(), List.of(), null));
 
-        vectors.section("The three asks.");
+        vectors.section("The asks.");
         for (Cloves.Ask ask : Cloves.Ask.values()) {
             cloves(
                     "ask " + ask.name().toLowerCase(Locale.ROOT),

@@ -40,7 +40,7 @@ public final class VirtualNetwork {
     public final Set<Endpoint> cutOff = new HashSet<>();
 
     /** What these send takes so many milliseconds longer, as behind a full modem. */
-    final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
+    public final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
 
     private final Map<Endpoint, Resident> residents = new LinkedHashMap<>();
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();

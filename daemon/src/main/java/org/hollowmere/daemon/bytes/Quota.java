@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 final class Quota {
     static final int MAX_WIDENING = 16 << 20;
 
-    /** The fastest stream leaves this much for others. */
-    private static final int KEPT_FREE = 4 << 20;
-
     static final int MAX_HELD_IN_FIRST_WINDOWS = 4 << 20;
     static final int ROUTER_SHARES = 4;
 
@@ -69,12 +66,13 @@ final class Quota {
 
     /**
      * Resizes a window's reservation beyond its initial size, from {@code had} bytes to at most {@code wanted}. The
-     * memory is reserved, so a large window can always be filled. Of the last {@link #KEPT_FREE}, no stream gets over a
+     * memory is reserved, so a large window can always be filled. Of a destination's last quarter, no stream gets over a
      * quarter, so some is left for the next.
      */
     int widen(int had, int wanted) {
         int free = maxWidening - widening + had;
-        int granted = Math.min(wanted, Math.max(had, Math.max(free / 4, free - KEPT_FREE)));
+        int granted =
+                Math.min(wanted, Math.max(had, Math.max(free / 4, free - Math.min(maxWidening, MAX_WIDENING) / 4)));
         if (whole != null) granted = whole.widen(had, granted);
         widening += granted - had;
         return granted;

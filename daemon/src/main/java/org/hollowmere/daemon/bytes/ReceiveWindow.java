@@ -19,10 +19,10 @@ final class ReceiveWindow {
     /** Credit that is held back cannot be in flight. */
     private static final int MOST_HELD_BACK = 256 << 10;
 
-    /** The window grows by this many bytes for each one read recently, to stay above the congestion window. */
-    private static final int GROWTH = 3;
+    /** The window grows by this many bytes for each one read recently, so it opens in two round trips. */
+    private static final int GROWTH = 12;
 
-    private static final long RECENT_HALF_LIFE_MILLIS = 4_000;
+    private static final long RECENT_HALF_LIFE_MILLIS = 1_000;
 
     /**
      * A blocked peer gets back the first {@link #FIRST} bytes that are read in each such period, even from a window that

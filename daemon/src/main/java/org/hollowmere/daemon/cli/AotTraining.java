@@ -16,6 +16,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.node.UdpSocket;
@@ -37,6 +38,7 @@ public final class AotTraining {
     private AotTraining() {}
 
     public static void main(String[] arguments) {
+        OptimisingCompiler.holdBack();
         try {
             train(Testnet.plan(Path.of(arguments[0]), Testnet.MIN_ROUTERS));
         } catch (IOException | Problem e) {

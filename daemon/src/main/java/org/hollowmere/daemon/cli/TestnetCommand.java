@@ -135,12 +135,13 @@ final class TestnetCommand {
         @Option(names = "--log-level", paramLabel = "LEVEL", description = "The routers' log level (default: info).")
         private RouterCommand.LogLevel logLevel = RouterCommand.LogLevel.INFO;
 
-        // About doubles what one router can do. Off because an idle router then takes twice the memory. Turn it on to
+        // Spares a busy router some 10 s of warming up. Off because an idle one then takes twice the memory. Turn it on
+        // to
         // load an address as it would be loaded on a server. See journal/decisions/one-address-under-load.md.
         @Option(
                 names = "--fast",
                 description =
-                        "Run as on a server with a gigabit line, with Java's optimising compiler. It takes more memory.")
+                        "Run as on a server with a gigabit line, with Java's optimising compiler from the start. It takes more memory.")
         private boolean fast;
 
         List<String> forRouters() {

@@ -19,8 +19,8 @@ import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
 
 /**
- * Gives a relay or a server on a fast line the optimising compiler and a larger heap, which would only cost any other router
- * memory. A JVM cannot change either while it runs, and the launcher cannot read the settings, so the process replaces
+ * Gives a relay or a server on a fast line a larger heap, and the optimising compiler from its start. They would only cost any other router
+ * memory. A JVM cannot raise its heap's limit while it runs, and the launcher cannot read the settings, so the process replaces
  * itself before it opens anything.
  */
 public final class FastRelay {

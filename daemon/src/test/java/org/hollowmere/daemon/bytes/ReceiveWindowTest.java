@@ -137,6 +137,15 @@ class ReceiveWindowTest {
         assertThat(shipped.forDestination(Integer.MAX_VALUE).isOverbooked()).isFalse();
     }
 
+    /** It had 1 MiB, which is little more than a megabyte a second. */
+    @Test
+    void anUploadToAnAddressWithMemoryOfItsOwnGetsMostOfThatInTwoRoundTrips() throws Exception {
+        var window = new ReceiveWindow(Quota.fixed(Integer.MAX_VALUE, StreamPartitions.WINDOW_BYTES), reactor);
+        pass(window, ReceiveWindow.FIRST);
+        pass(window, window.grant());
+        assertThat(window.grant()).isEqualTo(ReceiveWindow.FIRST + (3 << 20));
+    }
+
     @Test
     void anAddressWithMemoryOfItsOwnHasRoomFor64StalledReadersAndStaysWithinItsPart() {
         Quota part = Quota.fixed(Integer.MAX_VALUE, StreamPartitions.WINDOW_BYTES);

@@ -42,7 +42,7 @@ class MailHostsIT {
             try (Client owner = NETWORK.connect(5)) {
                 assertThat(owner.openMailbox("box")).isEqualTo(address);
                 assertThat(NETWORK.data(5).resolve("mail/box.db")).doesNotExist();
-                Client.await(source.request("lookup", "address", address));
+                Run.await("the source to know the mailbox's new run", () -> answersPing(source, address));
                 send(source, "stored", address, 1, 50);
                 send(source, "stored", address, 2, 1 << 20);
                 List<Event.Message> shown = take(owner, 3);
@@ -100,6 +100,16 @@ class MailHostsIT {
             return true;
         } catch (Refusal e) {
             assertThat(e.code()).isEqualTo("in_use");
+            return false;
+        }
+    }
+
+    /** A lookup would not do, since it may give the last run's leases for 30 s. */
+    private static boolean answersPing(Client source, String address) throws IOException {
+        try {
+            Client.await(source.request("ping", "address", address));
+            return true;
+        } catch (Refusal _) {
             return false;
         }
     }

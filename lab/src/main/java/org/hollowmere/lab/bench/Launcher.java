@@ -45,7 +45,7 @@ final class Launcher {
         disks.provision(home, router, router.identity());
         Path draft = Path.of(cache + "." + ProcessHandle.current().pid());
         Path classes = home.resolve("classes");
-        List<String> record = List.of("-XX:DumpLoadedClassList=" + classes);
+        List<String> record = List.of("-XX:DumpLoadedClassList=" + classes, daemonOptions());
         List<String> dump =
                 List.of("-Xshare:dump", "-XX:SharedClassListFile=" + classes, "-XX:SharedArchiveFile=" + draft);
         try {
@@ -61,7 +61,7 @@ final class Launcher {
     /** The process dies with the calling thread. */
     Process start(int router) throws IOException {
         String useCache = Files.exists(cache) ? "-XX:SharedArchiveFile=" + cache : "-Xshare:auto";
-        return start(List.of(useCache), routerMain, router, share.home(router), share.out());
+        return start(List.of(useCache, daemonOptions()), routerMain, router, share.home(router), share.out());
     }
 
     private static boolean ends(Process process) throws InterruptedException {
@@ -75,6 +75,8 @@ final class Launcher {
     /** The program is given the arguments of {@link RouterProcess}, and its output goes to the log in {@code home}. */
     Process start(List<String> options, Class<?> main, int router, Path home, Path out) throws IOException {
         var command = new ArrayList<String>();
+        // On full cores an equal share is less than a floodfill needs, and all others wait for the floodfills.
+        if (share.hosts().count() > 1 && !share.plan().routers().get(router).floodfill()) command.add("nice");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + root().resolve("daemon/jvm/router.options"));
         command.add("@" + root().resolve("daemon/jvm/cache.options"));
@@ -90,6 +92,10 @@ final class Launcher {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(home.resolve(Disks.LOG).toFile()))
                 .start();
+    }
+
+    private static String daemonOptions() {
+        return "@" + root().resolve("daemon/jvm/daemon.options");
     }
 
     static Path root() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.problem.Problem;
@@ -18,6 +19,7 @@ public final class LiveRouter {
 
     /** Takes the arguments of {@link RouterProcess}. */
     public static void main(String[] args) throws IOException, Problem {
+        OptimisingCompiler.holdBack();
         Linux.dieWithParent();
         SharedScenarioState sharedState = SharedScenarioState.open(Path.of(args[0]));
         int router = Integer.parseInt(args[1]);

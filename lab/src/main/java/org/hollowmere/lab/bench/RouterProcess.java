@@ -12,6 +12,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.lab.bench.SharedScenarioState.Column;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.scenario.Line;
@@ -28,6 +29,7 @@ public final class RouterProcess {
 
     /** Takes the shared state file, the router's number, its directory, and the run's output directory. */
     public static void main(String[] args) throws IOException, Problem {
+        OptimisingCompiler.holdBack();
         Linux.dieWithParent();
         SharedScenarioState sharedState = SharedScenarioState.open(Path.of(args[0]));
         int router = Integer.parseInt(args[1]);

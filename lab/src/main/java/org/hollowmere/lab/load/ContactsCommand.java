@@ -2,13 +2,10 @@ package org.hollowmere.lab.load;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import org.hollowmere.client.Client;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -47,29 +44,21 @@ final class ContactsCommand implements Callable<Integer> {
             names = "--size",
             paramLabel = "BYTES",
             description = "The size of each message (default: ${DEFAULT-VALUE}).")
-    private int size = TimedSender.SMALL;
+    private int size = Crowd.SMALL;
 
     @Override
     public Integer call() throws IOException {
-        try (Client sink = Client.connect(receiver)) {
-            String address = Sockets.openSink(sink);
-            var talkers = new ArrayList<TimedSender>();
-            for (Path sender : senders) talkers.add(new TimedSender(sender, size));
+        try (var crowd = new Crowd(size)) {
+            List<String> address =
+                    Collections.nCopies(senders.size(), crowd.join(receiver).publish());
+            List<Crowd.Party> callers = crowd.callersOn(senders);
             for (int rate : rates) {
-                var waits = new Waits();
                 RouterUsage before = RouterUsage.of(receiver);
-                double each = (double) rate / talkers.size();
-                try (var threads = Executors.newCachedThreadPool()) {
-                    for (TimedSender timedSender : talkers) {
-                        threads.execute(
-                                () -> timedSender.talk(address, each, (int) (each * seconds), perStream, waits));
-                    }
-                }
+                Waits waits = crowd.talk(callers, address, rate, seconds, perStream);
                 double cores = RouterUsage.of(receiver).coresSince(before);
                 System.out.printf("%d a second: %s; the receiver used %.2f cores%n", rate, waits.summary(), cores);
             }
-            for (TimedSender timedSender : talkers) timedSender.close();
+            return crowd.reportProblems();
         }
-        return ExitCode.OK;
     }
 }

@@ -22,11 +22,16 @@ import org.hollowmere.client.Event;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.node.Deadline;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
 
-/** Both ends of many streams that stay open. Each end has one message under way at most, and checks every one that it gets. */
+/** Both ends of many streams, on running routers. Each end times the messages that it sends, and checks those that it gets. */
 final class Crowd implements Closeable {
-    private static final long POLL_NANOS = 1_000_000;
+    static final int SMALL = 200;
 
+    private static final long OUTCOMES_WITHIN_MILLIS = 130_000;
+    private static final long POLL_NANOS = 500_000;
+
+    private final int size;
     private final List<Party> parties = new ArrayList<>();
     private final AtomicInteger underWay = new AtomicInteger();
     private final Map<String, Integer> problems = new ConcurrentHashMap<>();
@@ -36,18 +41,34 @@ final class Crowd implements Closeable {
 
     private volatile Waits waits = new Waits();
 
+    private volatile boolean streamsStayOpen = true;
+
     /** One destination, with its ends of the streams. */
     final class Party {
         final Client client;
         final AtomicLong messages = new AtomicLong();
         private final Map<String, End> ends = new ConcurrentHashMap<>();
 
+        private int spoken;
+
         private Party(Client client) {
             this.client = client;
         }
 
         void open(String label, String to) {
-            endOf(label).send(to);
+            endOf(label).send(to, Deadline.monotonicClock());
+        }
+
+        /** Opens a new, published destination, and returns its address. */
+        String publish() throws IOException {
+            return Client.await(client.request("open")).text("address");
+        }
+
+        private void speak(String to, int perStream, long due) {
+            End end = endOf("t" + spoken / perStream);
+            end.closeAfter = perStream;
+            end.send(to, due);
+            spoken++;
         }
 
         List<End> ends() {
@@ -65,7 +86,8 @@ final class Crowd implements Closeable {
                 case Event.Failed failed -> endOf(failed.stream()).onOutcome(failed.reason());
                 case Event.Closed closed -> {
                     End end = ends.remove(closed.stream());
-                    if (end != null && end.wasOpen) problems.merge("ended with " + closed.reason(), 1, Integer::sum);
+                    if (end != null && end.wasOpen && streamsStayOpen)
+                        problems.merge("ended with " + closed.reason(), 1, Integer::sum);
                 }
                 default -> {}
             }
@@ -77,23 +99,33 @@ final class Crowd implements Closeable {
         private final String label;
         private long received;
         private boolean wasOpen;
-        private volatile long sentAt;
+        private int confirmed;
+        private volatile int closeAfter;
+
+        /** When each message that is under way was due. */
+        private final Queue<Long> dues = new ConcurrentLinkedQueue<>();
 
         private End(Party party, String label) {
             this.party = party;
             this.label = label;
         }
 
-        void send(@Nullable String to) {
+        void send() {
+            send(null, Deadline.monotonicClock());
+        }
+
+        private void send(@Nullable String to, long due) {
             underWay.incrementAndGet();
             waits.onSent();
-            sentAt = Deadline.monotonicClock();
+            dues.add(due);
             byte[] data = dataFrom(ThreadLocalRandom.current().nextLong());
             var _ = (to == null ? party.client.answer(label, data) : party.client.send(label, to, data))
                     .exceptionally(error -> {
                         waits.onFailed(
-                                error.getCause() instanceof Refusal refusal ? "refused " + refusal.code() : "error", 0);
-                        party.ends.remove(label);
+                                error.getCause() instanceof Refusal refusal ? "refused " + refusal.code() : "error",
+                                Deadline.monotonicClock() - due);
+                        dues.remove(due);
+                        if (dues.isEmpty()) party.ends.remove(label);
                         underWay.decrementAndGet();
                         return null;
                     });
@@ -111,11 +143,14 @@ final class Crowd implements Closeable {
         }
 
         private void onOutcome(@Nullable String failure) {
-            long millis = Deadline.monotonicClock() - sentAt;
+            long millis = Deadline.monotonicClock() - dues.remove();
             if (failure == null) {
                 wasOpen = true;
                 party.messages.incrementAndGet();
                 waits.onConfirmed(millis);
+                if (++confirmed == closeAfter) {
+                    var _ = party.client.closeStream(label);
+                }
             } else {
                 waits.onFailed(failure, millis);
             }
@@ -123,10 +158,25 @@ final class Crowd implements Closeable {
             if (queue != null) {
                 if (failure == null) queue.add(this);
                 End next = queue.poll();
-                if (next != null) next.send(null);
+                if (next != null) next.send();
             }
             underWay.decrementAndGet();
         }
+    }
+
+    /** Messages have this size, which is at least eight bytes. */
+    Crowd(int size) {
+        this.size = Math.max(size, Long.BYTES);
+    }
+
+    /** A throwaway destination on each of these routers. */
+    List<Party> callersOn(List<Path> routers) throws IOException {
+        var callers = new ArrayList<Party>();
+        for (Path router : routers) {
+            callers.add(join(router));
+            callers.getLast().client.openThrowaway();
+        }
+        return callers;
     }
 
     /** The caller opens its destination. */
@@ -151,20 +201,36 @@ final class Crowd implements Closeable {
         return awaitOutcomes();
     }
 
+    /**
+     * The callers take turns to send, each to the address at its own index, in streams that close after {@code perStream}
+     * messages. A message is timed from when it was due.
+     */
+    Waits talk(List<Party> callers, List<String> to, int perSecond, int seconds, int perStream) {
+        streamsStayOpen = false;
+        long began = Deadline.monotonicClock();
+        return sendEach(
+                perSecond * seconds,
+                perSecond,
+                Integer.MAX_VALUE,
+                i -> callers.get(i % callers.size())
+                        .speak(to.get(i % callers.size()), perStream, began + 1000L * i / perSecond));
+    }
+
     /** Keeps so many messages under way, on these ends in turn. */
     Waits sendRound(List<End> ends, int most, int seconds) throws InterruptedException {
         waits = new Waits();
         int first = Math.min(most, ends.size());
         ready = new ConcurrentLinkedQueue<>(ends.subList(first, ends.size()));
-        for (End end : ends.subList(0, first)) end.send(null);
+        for (End end : ends.subList(0, first)) end.send();
         Thread.sleep(1000L * seconds);
         ready = null;
         return awaitOutcomes();
     }
 
-    /** Wrong messages, and streams that were open and have ended. */
-    Map<String, Integer> problems() {
-        return problems;
+    /** Prints the wrong messages, and the streams that should have stayed open. Returns the command's exit code. */
+    int reportProblems() {
+        System.out.println("problems: " + (problems.isEmpty() ? "none" : problems));
+        return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     @Override
@@ -173,14 +239,14 @@ final class Crowd implements Closeable {
     }
 
     private Waits awaitOutcomes() {
-        long limit = Deadline.monotonicClock() + 2 * TimedSender.OUTCOME_WITHIN_MILLIS;
+        long limit = Deadline.monotonicClock() + OUTCOMES_WITHIN_MILLIS;
         while (underWay.get() > 0 && Deadline.monotonicClock() < limit) LockSupport.parkNanos(POLL_NANOS);
         return waits;
     }
 
     /** It begins with its seed, so the receiver can check the rest. */
-    private static byte[] dataFrom(long seed) {
-        byte[] data = new byte[TimedSender.SMALL];
+    byte[] dataFrom(long seed) {
+        byte[] data = new byte[size];
         new SplittableRandom(seed).nextBytes(data);
         return ByteBuffer.wrap(data).putLong(seed).array();
     }

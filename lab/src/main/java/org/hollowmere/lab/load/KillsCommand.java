@@ -7,8 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import org.hollowmere.client.Client;
+import java.util.concurrent.CompletableFuture;
 import org.hollowmere.lab.history.Scratch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -37,9 +36,9 @@ final class KillsCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (var scratch = new Scratch()) {
             Path network = scratch.resolve("network");
-            try {
+            try (var crowd = new Crowd(Crowd.SMALL)) {
                 testnet(network, "up", "--routers", String.valueOf(ROUTERS));
-                measure(network);
+                measure(network, crowd);
             } finally {
                 testnet(network, "down");
             }
@@ -47,29 +46,24 @@ final class KillsCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private void measure(Path network) throws IOException, InterruptedException {
+    private void measure(Path network, Crowd crowd) throws IOException, InterruptedException {
         var addresses = new ArrayList<String>();
-        var talkers = new ArrayList<TimedSender>();
+        var senders = new ArrayList<Path>();
         for (int pair = 0; pair < PAIRS; pair++) {
-            addresses.add(Sockets.openSink(Client.connect(host(network, pair))));
-            talkers.add(new TimedSender(host(network, pair + 1), TimedSender.SMALL));
+            addresses.add(crowd.join(host(network, pair)).publish());
+            senders.add(host(network, pair + 1));
         }
-        var waits = new Waits();
+        List<Crowd.Party> callers = crowd.callersOn(senders);
         Duration cpu = cpuOfHosts(network);
-        try (var threads = Executors.newCachedThreadPool()) {
-            for (int pair = 0; pair < PAIRS; pair++) {
-                TimedSender timedSender = talkers.get(pair);
-                String to = addresses.get(pair);
-                threads.execute(() -> timedSender.talk(to, PER_SECOND, PER_SECOND * seconds, PER_STREAM, waits));
-            }
-            for (int victim = 0; victim < VICTIMS; victim++) {
-                Thread.sleep(1000L * seconds / (VICTIMS + 1));
-                process(network.resolve(String.valueOf(3 * victim))).destroyForcibly();
-            }
+        CompletableFuture<Waits> waits = CompletableFuture.supplyAsync(
+                () -> crowd.talk(callers, addresses, PAIRS * PER_SECOND, seconds, PER_STREAM));
+        for (int victim = 0; victim < VICTIMS; victim++) {
+            Thread.sleep(1000L * seconds / (VICTIMS + 1));
+            process(network.resolve(String.valueOf(3 * victim))).destroyForcibly();
         }
         System.out.printf(
                 "%s; the hosts' CPU %d ms%n",
-                waits.summary(), cpuOfHosts(network).minus(cpu).toMillis());
+                waits.join().summary(), cpuOfHosts(network).minus(cpu).toMillis());
     }
 
     private static Path host(Path network, int number) {

@@ -3,7 +3,6 @@ package org.hollowmere.lab.load;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.hollowmere.client.Client;
-import org.hollowmere.client.Event;
 
 /** Helpers with which the measurements talk to running routers. */
 final class Sockets {
@@ -27,19 +26,6 @@ final class Sockets {
                 Thread.sleep(POLL_MILLIS);
             }
         }
-    }
-
-    /** Opens a new destination that acknowledges every message until {@code client} is closed. Returns its address. */
-    static String openSink(Client client) throws IOException {
-        String address = Client.await(client.request("open")).text("address");
-        inBackground(() -> {
-            while (true) {
-                if (client.next() instanceof Event.Message message) {
-                    var _ = client.ack(message.stream(), message.seq());
-                }
-            }
-        });
-        return address;
     }
 
     static void inBackground(Work work) {

@@ -12,7 +12,6 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -76,12 +75,9 @@ final class StreamsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        try (var crowd = new Crowd()) {
+        try (var crowd = new Crowd(Crowd.SMALL)) {
             String address = openSlots(crowd);
-            for (int i = 0; i < addresses * senders.size(); i++) {
-                callers.add(crowd.join(senders.get(i % senders.size())));
-                callers.getLast().client.openThrowaway();
-            }
+            for (int i = 0; i < addresses; i++) callers.addAll(crowd.callersOn(senders));
             measure(
                     "first contacts",
                     () -> crowd.sendEach(
@@ -97,22 +93,19 @@ final class StreamsCommand implements Callable<Integer> {
                             called.size(),
                             Double.POSITIVE_INFINITY,
                             inFlight,
-                            i -> called.get(i).send(null)));
+                            i -> called.get(i).send()));
             for (int seconds : rounds) {
                 List<Crowd.End> calling = shuffledEnds(callers);
                 measure("messages", () -> crowd.sendRound(calling, inFlight, seconds));
             }
-            System.out.printf(
-                    "%d streams are open; problems: %s%n",
-                    shuffledEnds(callers).size(), crowd.problems().isEmpty() ? "none" : crowd.problems());
-            return crowd.problems().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+            System.out.printf("%d streams are open; ", shuffledEnds(callers).size());
+            return crowd.reportProblems();
         }
     }
 
     private String openSlots(Crowd crowd) throws IOException, Problem {
         for (Path receiver : receivers) slots.add(crowd.join(receiver));
-        if (slots.size() == 1)
-            return Client.await(slots.getFirst().client.request("open")).text("address");
+        if (slots.size() == 1) return slots.getFirst().publish();
         String name = "crowd-" + System.nanoTime();
         Seed keys = Seed.generate(new SecureRandom());
         String address = "";

@@ -2,8 +2,10 @@ package org.hollowmere.lab.load;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.node.Deadline;
@@ -31,31 +33,26 @@ final class TransferCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (Client listener = Client.connect(receiver);
-                Client store = Client.connect(receiver);
-                Client uploader = Client.connect(sender);
-                var timedSender = new TimedSender(sender, TimedSender.SMALL)) {
-            String listenerAddress = Sockets.openSink(listener);
-            String storeAddress = Sockets.openSink(store);
+        try (var chat = new Crowd(Crowd.SMALL);
+                var store = new Crowd(PIECE);
+                Client uploader = Client.connect(sender)) {
+            List<String> listener = List.of(chat.join(receiver).publish());
+            List<Crowd.Party> caller = chat.callersOn(List.of(sender));
+            Supplier<Waits> talk = () -> chat.talk(caller, listener, CHATS_PER_SECOND, seconds, CHATS_PER_STREAM);
+            String storeAddress = store.join(receiver).publish();
             uploader.openThrowaway();
-            System.out.println("The chat alone: " + chat(timedSender, listenerAddress));
+            System.out.println("The chat alone: " + talk.get().summary());
 
             var bytes = new LongAdder();
             long start = Deadline.monotonicClock();
-            Sockets.inBackground(() -> upload(uploader, storeAddress, bytes));
+            Sockets.inBackground(() -> upload(uploader, storeAddress, store.dataFrom(0), bytes));
             Sockets.inBackground(() -> showProgress(bytes));
-            System.out.println("\nThe chat beside the transfer: " + chat(timedSender, listenerAddress));
+            System.out.println("\nThe chat beside the transfer: " + talk.get().summary());
             System.out.printf(
                     "The transfer, its start included: %d kbit/s confirmed%n",
                     8 * bytes.sum() / (Deadline.monotonicClock() - start));
         }
         return ExitCode.OK;
-    }
-
-    private String chat(TimedSender timedSender, String to) {
-        var waits = new Waits();
-        timedSender.talk(to, CHATS_PER_SECOND, CHATS_PER_SECOND * seconds, CHATS_PER_STREAM, waits);
-        return waits.summary();
     }
 
     private void showProgress(LongAdder bytes) throws InterruptedException {
@@ -67,8 +64,7 @@ final class TransferCommand implements Callable<Integer> {
         }
     }
 
-    private static void upload(Client uploader, String to, LongAdder bytes) throws IOException {
-        byte[] piece = new byte[PIECE];
+    private static void upload(Client uploader, String to, byte[] piece, LongAdder bytes) throws IOException {
         Sockets.inBackground(() -> {
             for (int i = 0; i < PIECES_IN_FLIGHT; i++) Client.await(uploader.send("transfer", to, piece));
         });

@@ -10,6 +10,7 @@ import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.SeededRandom;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.Seating;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who does what, drawn from the scenario's seed. None is a floodfill.
@@ -21,26 +22,35 @@ import org.hollowmere.store.group.Seating;
 record Cast(List<Pair> pairs, List<PlannedRouter> hosts, PlannedRouter source, PlannedRouter desk) {
     record Pair(PlannedRouter sender, PlannedRouter receiver) {}
 
-    /** Senders are on the line of that name, and receivers on any. */
-    static Cast draw(Plan plan, String line, int pairCount) throws Problem {
+    /** Senders are on the line of that name, and receivers on any unless theirs is named. */
+    static Cast draw(Plan plan, String line, @Nullable String receiversLine, int pairCount) throws Problem {
         RandomGenerator random = new SeededRandom(plan.scenario().seed()).stream("cast", 0);
         var free = new ArrayList<>(plan.routers().subList(0, plan.scenario().routers()));
         free.removeIf(PlannedRouter::floodfill);
         Collections.shuffle(free, random);
         var senders = new ArrayList<>(free);
         senders.removeIf(router -> !router.line().name().equals(line));
-        if (senders.size() < 3 || free.size() < Seating.SEATS + 2)
-            throw new Problem(
-                    "Too few routers have the line '" + line + "'.", "Give another --line, or more --routers.");
+        if (senders.size() < 3 || free.size() < Seating.SEATS + 2) throw tooFewOn(line, "--line");
         PlannedRouter source = senders.removeLast();
         PlannedRouter desk = senders.removeLast();
         free.removeAll(List.of(source, desk));
+        var receivers = new ArrayList<>(free);
+        if (receiversLine != null) {
+            receivers.removeIf(router -> !router.line().name().equals(receiversLine));
+            if (receivers.size() < 2) throw tooFewOn(receiversLine, "--to-line");
+        }
         var pairs = new ArrayList<Pair>();
         while (pairs.size() < pairCount) {
-            var pair = new Pair(senders.get(pairs.size() % senders.size()), free.get(random.nextInt(free.size())));
+            var pair = new Pair(
+                    senders.get(pairs.size() % senders.size()), receivers.get(random.nextInt(receivers.size())));
             if (!pair.sender.equals(pair.receiver)) pairs.add(pair);
         }
         free.sort(Comparator.comparingInt(router -> -router.line().upKbit()));
         return new Cast(pairs, List.copyOf(free.subList(0, Seating.SEATS)), source, desk);
+    }
+
+    private static Problem tooFewOn(String line, String option) {
+        return new Problem(
+                "Too few routers have the line '" + line + "'.", "Give another " + option + ", or more --routers.");
     }
 }

@@ -14,10 +14,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
@@ -69,11 +67,7 @@ final class DropConversations implements AutoCloseable {
                     return home;
                 })
                 .toList();
-        try {
-            for (Future<Path> task : threads.invokeAll(tasks)) task.get();
-        } catch (ExecutionException e) {
-            throw new Problem("A conversation failed: " + e.getCause() + ".", "Use fewer routers, or more cores.");
-        }
+        var _ = MailNetwork.runSideBySide(tasks);
     }
 
     private void open(Path home, String token) throws IOException {

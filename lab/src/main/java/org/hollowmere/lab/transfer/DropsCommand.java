@@ -1,19 +1,15 @@
 package org.hollowmere.lab.transfer;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.hollowmere.daemon.testnet.TestnetMailHosts;
-import org.hollowmere.lab.bench.LiveNetwork;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Floor;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.ScenarioOptions;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.group.Seating;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -50,24 +46,22 @@ public final class DropsCommand implements Callable<Integer> {
                 .limit(plan.scenario().routers())
                 .filter(it -> !it.line().sleeps())
                 .toList();
-        List<PlannedRouter> hosts = routers.stream().filter(PlannedRouter::hot).toList();
-        if (hosts.size() != Seating.SEATS || conversations < 1)
+        if (!MailNetwork.hasHosts(routers) || conversations < 1)
             throw new Problem(
                     "There is nothing to measure.", "Give it three hot destinations, and at least one conversation.");
-        Path scratch = Files.createTempDirectory("drops");
-        scratch.toFile().deleteOnExit();
-        try (var network = new LiveNetwork(plan, scratch, List.of());
-                var talk = new DropConversations()) {
-            var group = new TestnetMailHosts(network.asTestnet(hosts));
-            group.plan();
-            network.start(routers);
-            group.open();
+        MailNetwork.run(plan, routers, (network, token) -> {
             List<Path> homes = routers.reversed().stream()
                     .filter(it -> !it.hot())
                     .map(network::home)
                     .toList();
-            talk.run(homes.stream().limit(OWNERS).toList(), Files.readString(group.token()), homes, conversations);
-            Floor floor = Floor.of(plan.scenario());
+            measure(homes, token, Floor.of(plan.scenario()));
+        });
+        return ExitCode.OK;
+    }
+
+    private void measure(List<Path> homes, String token, Floor floor) throws InterruptedException, Problem {
+        try (var talk = new DropConversations()) {
+            talk.run(homes.stream().limit(OWNERS).toList(), token, homes, conversations);
             System.out.printf(
                     "the floor of a further message: p50 %d, p99 %d ms%n",
                     floor.followUp().p50(), floor.followUp().p99());
@@ -80,6 +74,5 @@ public final class DropsCommand implements Callable<Integer> {
                             Table.percentile(waits, 90),
                             Table.percentile(waits, 99)));
         }
-        return ExitCode.OK;
     }
 }

@@ -60,6 +60,9 @@ public final class TransfersCommand implements Callable<Integer> {
     @Option(names = "--line", paramLabel = "NAME", description = "The senders' line (default: the scenario's last).")
     private @Nullable String line;
 
+    @Option(names = "--to-line", paramLabel = "NAME", description = "The receivers' line (default: any).")
+    private @Nullable String receiversLine;
+
     @Option(names = "--pairs", paramLabel = "N", description = "How many random pairs make each transfer (default: 5).")
     private int pairs = 5;
 
@@ -98,6 +101,7 @@ public final class TransfersCommand implements Callable<Integer> {
                 line != null
                         ? line
                         : plan.scenario().network().lines().getLast().name(),
+                receiversLine,
                 pairs);
         var table = new Table(spec.commandLine().getOut());
         Path scratch = Files.createTempDirectory("transfers");

@@ -1,16 +1,11 @@
 package org.hollowmere.lab.transfer;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Function;
-import org.hollowmere.daemon.testnet.TestnetMailHosts;
 import org.hollowmere.lab.bench.LiveNetwork;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Plan;
@@ -33,8 +28,6 @@ import picocli.CommandLine.Spec;
                 "Leave mail for real devices that sleep, wake them, and print the time and the traffic of their calls.")
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 public final class WakesCommand implements Callable<Integer> {
-    private static final int HOSTS = 3;
-
     @Spec
     private CommandSpec spec;
 
@@ -63,20 +56,11 @@ public final class WakesCommand implements Callable<Integer> {
             throw usage("--calls must be at least 1, and --messages at least 0");
         var plan = new Plan(options.read(file));
         List<PlannedRouter> routers = plan.routers().subList(0, plan.scenario().routers());
-        List<PlannedRouter> hosts = routers.stream().filter(PlannedRouter::hot).toList();
-        if (hosts.size() != HOSTS
+        if (!MailNetwork.hasHosts(routers)
                 || routers.stream().noneMatch(router -> router.line().sleeps()))
             throw usage(
                     "The scenario needs a sleeper, and three hot destinations, whose routers become the mail hosts");
-        Path scratch = Files.createTempDirectory("wakes");
-        scratch.toFile().deleteOnExit();
-        try (var network = new LiveNetwork(plan, scratch, List.of())) {
-            var group = new TestnetMailHosts(network.asTestnet(hosts));
-            group.plan();
-            network.start(routers);
-            group.open();
-            print(measure(network, routers, Files.readString(group.token()).strip()));
-        }
+        MailNetwork.run(plan, routers, (network, token) -> print(measure(network, routers, token)));
         return ExitCode.OK;
     }
 
@@ -91,13 +75,7 @@ public final class WakesCommand implements Callable<Integer> {
             Path sender = network.home(senders.get(devices.size() % senders.size()));
             devices.add(() -> Sleeper.measure(network.home(router), sender, token, counts, calls));
         }
-        var all = new ArrayList<Sleeper.Call>();
-        try (var threads = Executors.newCachedThreadPool()) {
-            for (Future<List<Sleeper.Call>> device : threads.invokeAll(devices)) all.addAll(device.get());
-        } catch (ExecutionException e) {
-            throw new Problem("A call failed: " + e.getCause() + ".", "Use fewer routers, or more cores.");
-        }
-        return all;
+        return MailNetwork.runSideBySide(devices).stream().flatMap(List::stream).toList();
     }
 
     private void print(List<Sleeper.Call> all) {

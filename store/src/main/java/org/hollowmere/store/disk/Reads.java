@@ -35,7 +35,7 @@ public record Reads(Shelf shelf) {
     }
 
     public List<Holding> check(List<RecordId> ids, Policy.Hidden hidden) throws IOException {
-        return shelf.use(table -> {
+        return shelf.look(table -> {
             var holdings = new ArrayList<Holding>();
             for (RecordId id : ids) {
                 Optional<Row> row = shown(table, id, hidden);
@@ -50,7 +50,7 @@ public record Reads(Shelf shelf) {
     }
 
     public Response.Records get(List<RecordId> ids, Policy.Hidden hidden) throws IOException {
-        return shelf.use(table -> {
+        return shelf.look(table -> {
             var records = new ArrayList<byte[]>();
             long bytes = 0;
             for (RecordId id : ids) {
@@ -70,7 +70,7 @@ public record Reads(Shelf shelf) {
     /** A place is honoured only with the salt that it was given out with. */
     public Response.Listing list(Selection selection, Overdue hidden, Place after, int limit, long salt)
             throws IOException {
-        return shelf.use(table -> {
+        return shelf.look(table -> {
             var end = new Place(table.end().log() ^ salt, table.end().position());
             List<Listed> found = table.list(selection, hidden, after.log() == end.log() ? after.position() : 0, limit);
             List<Listed> lines = selection.inline()
@@ -84,7 +84,7 @@ public record Reads(Shelf shelf) {
 
     /** A record that is too long is only named. */
     public Response.Listing newer(Selection selection, Place after) throws IOException {
-        return shelf.use(table -> {
+        return shelf.look(table -> {
             Place end = table.end();
             if (after.log() != end.log()) return new Response.Listing(List.of(), end, false);
             List<Listed> found = table.list(selection, after.position(), PUSHED_LINES);
@@ -108,7 +108,7 @@ public record Reads(Shelf shelf) {
     /** The box's floor, if it has one, and then the records above both that and {@code after}. */
     public Response.Listing scan(Request.Scan scan) throws IOException {
         Tag box = scan.box();
-        return shelf.use(table -> {
+        return shelf.look(table -> {
             var ids = new ArrayList<RecordId>();
             byte[] from = scan.after().map(RecordId::reveal).orElse(new byte[0]);
             Row floor = table.floorOf(box).orElse(null);
@@ -126,7 +126,7 @@ public record Reads(Shelf shelf) {
 
     /** Those of the lines that this disk has in no version so high. */
     public List<Listed> lacking(List<Listed> lines) throws IOException {
-        return shelf.use(table -> {
+        return shelf.look(table -> {
             var lacking = new ArrayList<Listed>();
             for (Listed line : lines) {
                 if (table.version(line.id()) < line.version()) lacking.add(line);
@@ -173,7 +173,7 @@ public record Reads(Shelf shelf) {
 
     /** For each, whether it has expired by that day, and this disk has nothing under its id. */
     public Response.Differences findGone(List<Range.Key> keys, int day) throws IOException {
-        return shelf.use(table -> {
+        return shelf.look(table -> {
             var gone = new ArrayList<Boolean>();
             for (Range.Key key : keys) {
                 gone.add(key.expires() <= day

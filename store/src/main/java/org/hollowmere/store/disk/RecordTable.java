@@ -63,10 +63,19 @@ final class RecordTable implements Holdings, Closeable {
     /** What a change to one row may add to the journal, besides the row: a page of each index. */
     static final int INDEX_BYTES = 24 << 10;
 
+    /**
+     * Parameters for the frequent queries that are not by a unique key. SQLite would compile those anew whenever a bare one is
+     * bound, in case its value allows a partial index or a better plan.
+     */
+    private static final String BLOB = "CAST(? AS BLOB)";
+
+    private static final String NUMBER = "CAST(? AS INTEGER)";
+
     private static final int PAGE_BYTES = 4096;
     private static final int WIDE_CACHE_KIB = 24 << 10;
     private static final int ROWS_AT_ONCE = 16;
     private static final int MAX_MEASURED_PARTS = 8192;
+    private static final int MAX_RECENT_ROWS = 8;
 
     /** How many of a record's chunks are in its file. An unfinished upload is kept until that day. */
     record Progress(int count, long bytes, int keepUntil) {
@@ -102,6 +111,9 @@ final class RecordTable implements Holdings, Closeable {
     private final Map<Tag, Long> accounts = new HashMap<>();
     /** A cache for {@link #bytesIn}. The least recently used makes way. */
     private final SequencedMap<Part, Long> measured = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** What the open transaction has last found under some ids, since admitting a record asks for the same few again and again. */
+    private final SequencedMap<RecordId, List<Row>> recent = new LinkedHashMap<>(16, 0.75f, true);
 
     /** What is to be done if the open transaction fails, and if it succeeds. */
     private final List<Runnable> undo = new ArrayList<>();
@@ -172,9 +184,15 @@ final class RecordTable implements Holdings, Closeable {
             undo.forEach(Runnable::run);
             measured.clear();
             throw e;
+        } finally {
+            recent.clear();
         }
         for (RecordId id : unwantedFiles) eraseFiles(() -> files.delete(id));
         measureDisk();
+    }
+
+    <T> T reading(Database.Queries<T> queries) throws IOException {
+        return database.reading(queries);
     }
 
     /** Whether the open transaction should end, so that its journal fits the disk and others get their turn. */
@@ -189,6 +207,7 @@ final class RecordTable implements Holdings, Closeable {
         // Damage may have taken a record's row, and left the count of chunks that are gone.
         if (entry.chunks().count() > 0 && progress(entry.id()).count > 0)
             database.update("DELETE FROM chunks WHERE id = ?", entry.id());
+        recent.remove(entry.id());
         Row.of(++position, entry).insertInto(database);
         count(entry.account(), 1, entry.size());
         measured.computeIfPresent(new Part(entry.box(), entry.kind()), (_, sum) -> sum + entry.size());
@@ -200,6 +219,7 @@ final class RecordTable implements Holdings, Closeable {
     void erase(Row row) throws IOException {
         count(row.account(), -1, -row.size() - progress(row).bytes);
         measured.computeIfPresent(new Part(row.box(), row.kind()), (_, sum) -> sum - row.size());
+        recent.remove(row.id());
         database.update("DELETE FROM records WHERE position = ?", row.position());
         journalBytes += INDEX_BYTES + row.bytes().length;
         if (row.allChunks() == 0) return;
@@ -249,13 +269,16 @@ final class RecordTable implements Holdings, Closeable {
     }
 
     Optional<Row> row(RecordId id) throws IOException {
+        List<Row> found = recent.get(id);
+        if (found != null) return found.stream().findFirst();
         // The index may name another record's row, or none.
         Optional<Long> at = database.first("SELECT position FROM records WHERE id = ?", row -> row.getLong(1), id);
-        if (at.isEmpty()) return Optional.empty();
-        return Optional.of(rows("position = ?", at.get()).stream()
-                .filter(row -> row.id().equals(id))
-                .findFirst()
-                .orElseThrow(() -> new Database.Damaged("an index names the wrong row")));
+        found = at.isEmpty() ? List.of() : rows("position = ?", at.get());
+        if (at.isPresent() && (found.isEmpty() || !found.getFirst().id().equals(id)))
+            throw new Database.Damaged("an index names the wrong row");
+        if (database.isInTransaction()) recent.put(id, found);
+        if (recent.size() > MAX_RECENT_ROWS) recent.pollFirstEntry();
+        return found.stream().findFirst();
     }
 
     /** A few, with their counts of chunks checked too. */
@@ -276,7 +299,8 @@ final class RecordTable implements Holdings, Closeable {
     /** The record with the box's highest floor. */
     Optional<Row> floorOf(Tag box) throws IOException {
         Optional<RecordId> id = database.first(
-                "SELECT id FROM records INDEXED BY floors WHERE box = ? AND floor IS NOT NULL ORDER BY floor DESC LIMIT 1",
+                "SELECT id FROM records INDEXED BY floors WHERE box = " + BLOB
+                        + " AND floor IS NOT NULL ORDER BY floor DESC LIMIT 1",
                 row -> Row.id(row, 1),
                 box);
         return id.isEmpty()
@@ -292,7 +316,8 @@ final class RecordTable implements Holdings, Closeable {
     /** The ids in a box, in order, without its floors. */
     List<RecordId> idsIn(Tag box, byte[] after, byte[] upTo, int limit) throws IOException {
         return database.query(
-                "SELECT id FROM records INDEXED BY by_box_and_id WHERE box = ? AND id > ? AND id <= ? AND floor IS NULL ORDER BY id LIMIT ?",
+                "SELECT id FROM records INDEXED BY by_box_and_id WHERE box = " + BLOB + " AND id > " + BLOB
+                        + " AND id <= " + BLOB + " AND floor IS NULL ORDER BY id LIMIT " + NUMBER,
                 row -> Row.id(row, 1),
                 box,
                 after,
@@ -400,15 +425,15 @@ final class RecordTable implements Holdings, Closeable {
         var values = new ArrayList<Object>(selection.boxes());
         values.addAll(selection.kinds());
         values.addAll(List.of(afterPosition, limit));
-        String kinds = "kind IN (" + placeholders(selection.kinds()) + ") AND";
+        String kinds = "kind IN (" + placeholders(selection.kinds(), NUMBER) + ") AND";
         String from = selection.equals(Selection.EVERYTHING)
                 ? "WHERE"
                 : selection.boxes().isEmpty()
                         ? "INDEXED BY by_kind WHERE " + kinds
-                        : "INDEXED BY by_box WHERE box IN (" + placeholders(selection.boxes()) + ") AND " + kinds;
+                        : "INDEXED BY by_box WHERE box IN (" + placeholders(selection.boxes(), BLOB) + ") AND " + kinds;
         return database.query(
-                "SELECT position, id, version FROM records " + from + " NOT " + hidden.condition()
-                        + " AND position > ? ORDER BY position LIMIT ?",
+                "SELECT position, id, version FROM records " + from + " NOT " + hidden.condition() + " AND position > "
+                        + NUMBER + " ORDER BY position LIMIT " + NUMBER,
                 row -> new Listed(row.getLong(1), Row.id(row, 2), row.getLong(3), new byte[0]),
                 values.toArray());
     }
@@ -424,7 +449,9 @@ final class RecordTable implements Holdings, Closeable {
         Long known = measured.get(part);
         if (known != null) return known;
         long sum = database.number(
-                "SELECT total(size) FROM records INDEXED BY by_box WHERE box = ? AND kind = ?", box, kind);
+                "SELECT total(size) FROM records INDEXED BY by_box WHERE box = " + BLOB + " AND kind = " + NUMBER,
+                box,
+                kind);
         measured.put(part, sum);
         if (measured.size() > MAX_MEASURED_PARTS) measured.pollFirstEntry();
         return sum;
@@ -482,7 +509,7 @@ final class RecordTable implements Holdings, Closeable {
         return positions;
     }
 
-    private static String placeholders(List<?> values) {
-        return String.join(",", Collections.nCopies(values.size(), "?"));
+    private static String placeholders(List<?> values, String each) {
+        return String.join(",", Collections.nCopies(values.size(), each));
     }
 }

@@ -201,6 +201,11 @@ public final class Shelf implements Closeable {
         }
     }
 
+    /** For a step that changes nothing, and has several queries. */
+    <T> T look(Step<T> step) throws IOException {
+        return use(open -> open.reading(() -> step.run(open)));
+    }
+
     void change(RecordTable open, Database.Changes changes) throws IOException {
         open.transaction(changes);
         percentFull = policy.percentFull(open, quota);

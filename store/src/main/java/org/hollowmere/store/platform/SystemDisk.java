@@ -36,6 +36,8 @@ final class SystemDisk implements Disk {
 
     @Override
     public Connection openSqlite(Path file) throws SQLException {
-        return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString(), new Properties());
+        var settings = new Properties();
+        settings.setProperty("jdbc.get_generated_keys", "false"); // Or a query follows every insert.
+        return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString(), settings);
     }
 }

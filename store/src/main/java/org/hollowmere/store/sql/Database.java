@@ -51,6 +51,11 @@ public final class Database implements Closeable {
         void make() throws IOException;
     }
 
+    @FunctionalInterface
+    public interface Queries<T> {
+        T run() throws IOException;
+    }
+
     /** The file is sound, and must not be thrown away. */
     public static final class OtherVersion extends IOException {
         private static final long serialVersionUID = 1;
@@ -296,6 +301,15 @@ public final class Database implements Closeable {
             inTransaction = false;
         }
         scrub();
+    }
+
+    /** Queries that share one lock on the file. Alone, each takes a dozen system calls for its own. */
+    public <T> T reading(Queries<T> queries) throws IOException {
+        if (inTransaction) return queries.run();
+        execute("BEGIN DEFERRED");
+        try (Closeable _ = () -> execute("ROLLBACK")) {
+            return queries.run();
+        }
     }
 
     @Override

@@ -133,6 +133,14 @@ final class Lookup {
         }
     }
 
+    /** Does not wait for requests whose tunnels have all failed, if there are others. Their floodfills are not blamed. */
+    void onTunnelsChanged() {
+        if (tunnelRpc.isCrowded() || (asks > 0 && unanswered.isEmpty())) return;
+        if (!tunnelRpc.hasSoundPair() || unanswered.stream().anyMatch(ask -> ask.pair.isSound())) return;
+        unanswered.clear();
+        timer.noLaterThan(env.now());
+    }
+
     void stop() {
         over = true;
         timer.cancel();
@@ -147,7 +155,7 @@ final class Lookup {
 
         boolean crowded = tunnelRpc.isCrowded();
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
-        if (asks == 0 && !crowded && tunnelRpc.hasFailedRecently() && hasCacheNodes() && listener.isFirstContact()) {
+        if (asks == 0 && !crowded && tunnelRpc.isHedgeWorthwhile() && hasCacheNodes() && listener.isFirstContact()) {
             hedges = 1;
             count += hedges;
         }

@@ -109,9 +109,13 @@ public final class LookupClient {
     }
 
     public void onNack(long target, Nack nack) {
-        if (nack != Nack.UNREACHABLE && nack != Nack.STALLED) return;
+        if (nack == Nack.UNKNOWN || nack == Nack.DELAYED || (nack == Nack.BUSY && tunnelRpc.isCrowded())) return;
         tunnelRpc.onSilent(target);
         for (Pending lookup : pending.values()) lookup.search.onUnreachable(target);
+    }
+
+    public void onTunnelsChanged() {
+        for (Pending lookup : pending.values()) lookup.search.onTunnelsChanged();
     }
 
     public void close() {

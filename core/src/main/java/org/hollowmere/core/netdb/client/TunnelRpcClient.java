@@ -38,6 +38,10 @@ public final class TunnelRpcClient {
             return (out.roundTripMillis() + in.roundTripMillis()) / 2;
         }
 
+        boolean isSound() {
+            return out.isInService() && in.isInService() && !out.isImpaired() && !in.isImpaired();
+        }
+
         void suspect() {
             out.suspect();
             in.suspect();
@@ -137,6 +141,11 @@ public final class TunnelRpcClient {
         return tunnels.outbound().stream().anyMatch(conflicts::rulesOut);
     }
 
+    boolean hasSoundPair() {
+        return !tunnels.outbound().stream().allMatch(Tunnel::isImpaired)
+                && !tunnels.inbound().stream().allMatch(Tunnel::isImpaired);
+    }
+
     boolean hasTunnels() {
         return !tunnels.outbound().isEmpty() && !tunnels.inbound().isEmpty();
     }
@@ -153,8 +162,8 @@ public final class TunnelRpcClient {
         return tunnels.load().queueDelayMillis() > 0;
     }
 
-    boolean hasFailedRecently() {
-        return tunnels.load().hasFailedRecently();
+    boolean isHedgeWorthwhile() {
+        return tunnels.load().hasFailedRecently() && !tunnels.isUplinkBacklogged();
     }
 
     /** While all outbound tunnels have long queues, allows only a trickle of a publication's requests. */

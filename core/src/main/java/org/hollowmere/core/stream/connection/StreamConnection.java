@@ -393,6 +393,10 @@ final class StreamConnection
 
     void onTunnelsChanged() {
         if (race != null && race.onTunnelsChanged()) wake();
+        if (!ended && streamSender != null && receiveBuffer.isTransfer(env.now())) {
+            streamSender.onTransferFromPeer();
+            wake();
+        }
         if (!ended && (streamSender == null ? !sendBuffer.isEmpty() : streamSender.onTunnelsChanged())) wake();
     }
 
@@ -484,6 +488,7 @@ final class StreamConnection
     }
 
     private boolean onCloves(StreamSender sender, int counter, Cloves cloves) throws Malformed {
+        if (cloves.ask() == Cloves.Ask.TRANSFER) receiveBuffer.onTransferAnnounced(env.now());
         // For the whole datagram, NO_ROOM outranks NEW, which outranks KNOWN. One without fragments counts as KNOWN.
         Fate fate = Fate.KNOWN;
         for (Fragment fragment : cloves.fragments()) {

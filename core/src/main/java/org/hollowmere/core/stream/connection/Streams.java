@@ -187,9 +187,10 @@ public final class Streams implements Tunnels.Listener {
 
         @Override
         public SessionManager.Reader accept(GarlicSession session, Address peer, long incarnation) {
+            boolean room = hasRoom();
             var stream = new StreamConnection(context, peer, true);
             stream.adopt(session, incarnation);
-            if (context.streamTable().acceptedPlaces.areClosedTo(peer)) stream.abort(Reason.PEER_FULL);
+            if (!room || context.streamTable().acceptedPlaces.areClosedTo(peer)) stream.abort(Reason.PEER_FULL);
             context.env().tunnels().onStreamAccepted();
             return stream;
         }

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.garlic.SessionManager;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * flood. While the places are crowded, they are therefore sold.
  *
  * <p>The streams that paid longest ago get a notice, and may renew at the price of a new stream. Newcomers take the
- * places of those that have not. Notices go out faster than places are sold, so no flood can renew them all.
+ * places of those that have not. Notices go out faster than places are sold, so the price rises until some do not
+ * pay, or to a ceiling. If all pay that, they keep their places, and newcomers are refused.
  */
 public final class AcceptedPlaces extends StreamPlaces {
     private static final double OPEN_TO_ALL = 7 / 8.0;
@@ -29,7 +31,6 @@ public final class AcceptedPlaces extends StreamPlaces {
     private static final long REPEAT_MILLIS = 3_000;
     private static final long NOTICE_LIFETIME_MILLIS = 60_000;
     private static final long REVIEW_MILLIS = 1_000;
-    private static final int NOTICES_PER_SALE = 2;
 
     /** A peer that holds more of the places than this can lose them without notice. */
     private static final double MOST_FOR_ONE_PEER = 1 / 16.0;
@@ -81,7 +82,7 @@ public final class AcceptedPlaces extends StreamPlaces {
     }
 
     public double soldPerSecond() {
-        return limit / (double) Place.ORDINARY_WEIGHT / TURNOVER_SECONDS;
+        return limit() / (double) Place.ORDINARY_WEIGHT / TURNOVER_SECONDS;
     }
 
     /** For a newcomer whose address is not known yet. */
@@ -125,7 +126,7 @@ public final class AcceptedPlaces extends StreamPlaces {
     @Nullable
     Occupant nextToLose() {
         Occupant first = order.first();
-        if (first != null && group.heldBy(first.peer()) > MOST_FOR_ONE_PEER * limit) return first;
+        if (first != null && group.heldBy(first.peer()) > MOST_FOR_ONE_PEER * limit()) return first;
         Notice oldest = notices.isEmpty() ? null : notices.firstEntry().getValue();
         return oldest != null && oldest.hasRunOut() ? oldest.stream : null;
     }
@@ -145,7 +146,7 @@ public final class AcceptedPlaces extends StreamPlaces {
     }
 
     private void issueNotices() {
-        double perSecond = NOTICES_PER_SALE * soldPerSecond();
+        double perSecond = SessionManager.Acceptor.NOTICES_PER_SALE * soldPerSecond();
         double most = Math.min(notices.size() + perSecond, perSecond * GRACE_MILLIS / 1000);
         for (Occupant stream; notices.size() < most && (stream = order.first()) != null; ) {
             cancelNotice(stream);

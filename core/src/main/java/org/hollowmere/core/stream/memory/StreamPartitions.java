@@ -2,6 +2,7 @@ package org.hollowmere.core.stream.memory;
 
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.env.MemoryPlan.Use;
+import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.time.Timers;
@@ -26,6 +27,9 @@ public final class StreamPartitions {
     /** What its callers may take of a part's streams. The rest is for those that it opens. */
     private static final double SHARE_OF_ONE_KIND = 7 / 8.0;
 
+    /** What a destination in the shared pool may take of a small heap: 117,000 places that are open to all, on a machine of 1 GiB. */
+    private static final double HEAP_WITH_LOAN = 0.6;
+
     private final Timers timers;
     private final StreamMemory common;
     private final int parts;
@@ -33,6 +37,8 @@ public final class StreamPartitions {
     private final long partBytes;
 
     private final long loansOfPart;
+
+    private final long mostOnLoan;
 
     /** @param addresses how many may be published; 0 for any number, which then all share */
     public StreamPartitions(Timers timers, MemoryPlan plan, int addresses) {
@@ -49,6 +55,22 @@ public final class StreamPartitions {
                         plan.bytes(Use.HANDSHAKES) / 4,
                         StreamMemory.loanBytes(plan),
                         StreamMemory.UNDER_HALF);
+        long wanted = Math.min(
+                (long) (HEAP_WITH_LOAN * plan.heapBytes()),
+                new StreamMemory(timers, MemoryPlan.SHIPPED).open.groupLimit());
+        boolean borrows = parts == 0 && plan.heapBytes() > MemoryPlan.BASE.heapBytes();
+        mostOnLoan = borrows ? Math.max(0, wanted - common.open.groupLimit()) : 0;
+    }
+
+    /**
+     * A small machine cannot set aside room for a crowd, so a shared pool borrows the heap that other uses leave empty, and
+     * gives it back when they want it. Parts never borrow: what one held would show at the others.
+     */
+    public void onSpareHeap(long bytes) {
+        if (mostOnLoan == 0) return;
+        FairPool<Occupant> pool = common.open;
+        pool.setLoan(Math.clamp((bytes < 0 ? pool.loanInUse() : pool.loan()) + bytes, 0, mostOnLoan));
+        StreamPlaces.fit(pool);
     }
 
     public static int mostAddresses(MemoryPlan plan) {

@@ -1,5 +1,7 @@
 package org.hollowmere.core.stream.memory;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -30,7 +32,6 @@ public sealed class StreamPlaces permits AcceptedPlaces {
 
     final Timers timers;
     final FairPool<Occupant>.Group group;
-    final long limit;
     final WeightedLru<Occupant> order;
 
     private final FairPool<Occupant> pool;
@@ -43,7 +44,6 @@ public sealed class StreamPlaces permits AcceptedPlaces {
         this.timers = timers;
         this.pool = pool;
         this.group = pool.group();
-        this.limit = pool.groupLimit();
         this.order = new WeightedLru<>(timers::now);
         this.evict = evict;
         this.reclaiming = timers.timer(this::reclaim);
@@ -67,6 +67,24 @@ public sealed class StreamPlaces permits AcceptedPlaces {
     public boolean isFull(double fraction) {
         return exceeds(
                 fraction, (long) group.size() * Place.ORDINARY_WEIGHT, (long) pool.size() * Place.ORDINARY_WEIGHT);
+    }
+
+    long limit() {
+        return pool.groupLimit();
+    }
+
+    /** For a pool that has become smaller. The largest groups lose streams without notice, since the memory is needed now. */
+    static void fit(FairPool<Occupant> pool) {
+        while (pool.size() > 0) {
+            StreamPlaces largest = pool.groupsBy(FairPool.Group::held)
+                    .getFirst()
+                    .nextHolder()
+                    .place()
+                    .places();
+            if (!largest.isOver(1) && !largest.isPoolOver(1)) return;
+            for (double left = FULL * largest.group.held(); largest.group.held() > left; )
+                largest.evict.accept(requireNonNullElseGet(largest.order.first(), largest.group::nextHolder));
+        }
     }
 
     boolean areHeavy() {
@@ -106,7 +124,7 @@ public sealed class StreamPlaces permits AcceptedPlaces {
     }
 
     private boolean exceeds(double fraction, long own, long ofPool) {
-        return own > Math.max(0, fraction * Math.min((double) limit, own + FULL * pool.capacity() - ofPool));
+        return own > Math.max(0, fraction * Math.min((double) limit(), own + FULL * pool.capacity() - ofPool));
     }
 
     private void reclaim() {
@@ -137,7 +155,7 @@ public sealed class StreamPlaces permits AcceptedPlaces {
     }
 
     private boolean isOver(double fraction) {
-        return group.held() > fraction * limit;
+        return group.held() > fraction * limit();
     }
 
     private boolean isPoolOver(double fraction) {

@@ -18,7 +18,11 @@ public final class TransferDetector {
     /** A message of this size has been accepted, or has begun to arrive. */
     public void onMessage(int bytes, long now) {
         begun.add(bytes, now);
-        if (begun.recentTotal(now) >= FROM_BYTES) until = now + LASTS_MILLIS;
+        if (begun.recentTotal(now) >= FROM_BYTES) onTransfer(now);
+    }
+
+    public void onTransfer(long now) {
+        until = now + LASTS_MILLIS;
     }
 
     public boolean isUnderWay(long now) {

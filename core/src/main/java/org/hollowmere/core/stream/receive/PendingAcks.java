@@ -88,7 +88,8 @@ public final class PendingAcks {
         if (acksQueuing && fate == ReceiveBuffer.Fate.KNOWN && now < sentAt + CROSSING_MILLIS) return;
         // Two, for the ACK and for the receipt if that comes later.
         if (cloves.ask() == Ask.TWICE || cloves.ask() == Ask.AGAIN) doubledAnswers = 2;
-        oweBy(fate == ReceiveBuffer.Fate.KNOWN && cloves.ask() != null ? now : now + HOLD_MILLIS);
+        boolean isProbe = fate == ReceiveBuffer.Fate.KNOWN && cloves.ask() != null && cloves.ask() != Ask.TRANSFER;
+        oweBy(isProbe ? now : now + HOLD_MILLIS);
     }
 
     public void oweBy(long time) {

@@ -117,6 +117,11 @@ public final class ReceiveBuffer implements Reassembly {
         return Fate.NEW;
     }
 
+    /** The sender knows a round trip before short messages add up to one here. */
+    public void onTransferAnnounced(long now) {
+        transfer.onTransfer(now);
+    }
+
     public boolean isTransfer(long now) {
         return transfer.isUnderWay(now);
     }

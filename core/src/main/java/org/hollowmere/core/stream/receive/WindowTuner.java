@@ -5,13 +5,13 @@ import org.hollowmere.core.stream.memory.Loans;
 
 /**
  * Sizes the loan that a receiver offers by how fast its application reads, as Linux's receive-buffer auto-tuning does.
- * Messages have deadlines, so the loan must never be more than a few seconds of reading.
+ * Messages have deadlines, so the loan must never be more than about 20 s of reading.
  */
 final class WindowTuner {
     private static final long SPAN_MILLIS = 1_500;
 
-    /** For each byte read in about that time. It lets a window open in two round trips. */
-    private static final int GROWTH = 6;
+    /** For each byte read in about that time. One long message that was read at once earns the whole loan. */
+    private static final int GROWTH = 14;
 
     private final RateMeter read = new RateMeter(SPAN_MILLIS);
 

@@ -34,6 +34,7 @@ record HedgingPolicy(
     Copy copyOf(List<Slice> slices, @Nullable PeerFlow flow) {
         if (flow != null && flow.isOverflowing() && isLoneShortMessage(slices)) return Copy.EVERYTHING;
         boolean wouldAddToQueue = env.load().isCongested()
+                || env.tunnels().isUplinkBacklogged()
                 || initPacer.isPeerBusy()
                 || (flow != null && (flow.isBusy() || flow.retries.isHalfSpent()));
         if (wouldAddToQueue && !isFirstAnswerWantedTwice()) return Copy.NOTHING;

@@ -10,7 +10,10 @@ import org.hollowmere.core.time.Timers;
 
 /** Paces one stream's lookups: one at a time, with exponential backoff until the peer is heard from. */
 public final class LookupPacer {
-    private static final long MIN_GAP_MILLIS = 250;
+    /** A peer that has lost its tunnels publishes new ones within the first few tries. */
+    private static final long MIN_GAP_MILLIS = 62;
+
+    private static final long MIN_IDLE_GAP_MILLIS = 4_000;
     private static final long OVER_BUDGET_GAP_MILLIS = 10_000;
     private static final long IDLE_GAP_MILLIS = 60_000;
 
@@ -33,9 +36,12 @@ public final class LookupPacer {
 
     /** Starts a lookup, unless it is too soon. {@code urgent} means that messages are waiting. */
     public void ask(Address peer, long newerThan, boolean urgent, boolean owesLeases, Resolver.Answer answer) {
-        long doubled = MIN_GAP_MILLIS << Math.min(lookupsSincePeerHeard, 8);
+        int doublings = Math.min(lookupsSincePeerHeard, 8);
         long idleGap = owesLeases ? OWED_LEASES_GAP_MILLIS : IDLE_GAP_MILLIS;
-        long gap = urgent ? Math.min(doubled, RestartTimers.MAX_LOOKUP_PAUSE) : Math.min(16 * doubled, idleGap);
+        long firstGap = env.load().wasCongested() ? 4 * MIN_GAP_MILLIS : MIN_GAP_MILLIS;
+        long gap = urgent
+                ? Math.min(firstGap << doublings, RestartTimers.MAX_LOOKUP_PAUSE)
+                : Math.min(MIN_IDLE_GAP_MILLIS << doublings, idleGap);
         notBefore = lookupsSincePeerHeard == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || env.now() < notBefore) return;
         // The first lookup does not use the retry budget.

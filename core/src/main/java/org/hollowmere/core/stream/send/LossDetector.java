@@ -92,6 +92,7 @@ final class LossDetector {
     private long countedAt;
     private int timeouts;
     private int round;
+    private boolean retrying;
 
     /** The retry budget was empty, so this round's datagrams get the longest timeout. */
     private boolean overBudget;
@@ -123,6 +124,11 @@ final class LossDetector {
     /** What it keeps that no message pays for: the spare records, and fragments of messages that have their receipts. */
     int spareEntries() {
         return Math.min(sent.size(), SPARE_RECORDS) + settledSlices;
+    }
+
+    /** Whether it has given up on a route since the last answer. */
+    boolean isRetrying() {
+        return retrying;
     }
 
     /** The number of consecutive timeouts. */
@@ -204,6 +210,7 @@ final class LossDetector {
         }
         if (answered) {
             timeouts = 0;
+            retrying = false;
             overBudget = false;
         }
         long overdue = now - (peerAsksAgain ? CROSSING_MILLIS : timeoutMillis());
@@ -249,6 +256,7 @@ final class LossDetector {
     boolean giveUpOn(Predicate<Route> dead) {
         int before = awaited;
         for (Sent datagram : sent) if (datagram.awaited && dead.test(datagram.route)) lose(datagram);
+        retrying |= awaited < before;
         return awaited < before;
     }
 
@@ -263,6 +271,8 @@ final class LossDetector {
         Sent last = sent.getLast();
         assert last.awaited;
         CongestionWindow atPeer = peer.get().windowAt(last.route.lease);
+        // Credit paces a transfer in our own tunnel, so the gateway passes on half of that while the rest arrives.
+        if (sendBuffer.isTransfer()) atPeer.startDoubled();
         last.flights = List.of(last.route.tunnel.window(lane).onSent(bytes), atPeer.onSent(bytes));
         // The other streams have measured the gateway's queue, which this one may not have met yet.
         if (atPeer.isReduced()) last.route.roundTrip = Math.max(last.route.roundTrip, (int) atPeer.roundTripMillis());

@@ -200,8 +200,11 @@ final class RouteSelector {
     @Nullable
     Route choose(Need need, @Nullable Route hedge) {
         conflicts.forgetBefore(sendBuffer.oldestAcceptedAt());
-        if (hedge == null && preferred != null && !preferred.isCongested(env.now()) && isReady(preferred, need))
-            return preferred;
+        if (hedge == null
+                && !spreadsOverWideLeases(need)
+                && preferred != null
+                && !preferred.isCongested(env.now())
+                && isReady(preferred, need)) return preferred;
         if (hedge != null || need != Need.WINDOW_AND_ROOM || !sendBuffer.isTransfer()) return best(need, hedge);
         // Comparing all routes costs more than a datagram does, so a burst stays on one while that has room.
         if (ofBurst == null || burstAt != env.now() || !isReady(ofBurst, need)) {
@@ -224,7 +227,7 @@ final class RouteSelector {
         int bestCost = Integer.MAX_VALUE;
         int leastPenalty = Integer.MAX_VALUE;
         obstacle = Obstacle.NO_LEASE;
-        boolean wideOnly = need == Need.WINDOW_AND_ROOM && keepsToWideLeases();
+        boolean wideOnly = spreadsOverWideLeases(need);
         List<Route> telling = telling();
         for (int l = 0; l < leases.size(); l++) {
             int leastCost = l + (telling.isEmpty() ? NEW_ROUTE : 0);
@@ -247,7 +250,8 @@ final class RouteSelector {
                         + t
                         + (clashes > 0 ? NARROWS_OFFER : 0)
                         + sharing(tunnel, lease, hedge, telling)
-                        + congestion(tunnel, lease, telling);
+                        + congestion(tunnel, lease, telling)
+                        + (wideOnly ? inFlightTo(lease, telling) : 0);
                 if (leastPenalty == 0 && bestCost <= cost) continue;
                 if (!isAllowed(tunnel, gateway, need)) continue;
                 // Among queues, what little can be sent is better spent on a lookup.
@@ -278,6 +282,17 @@ final class RouteSelector {
             }
         }
         return bestTunnel == null || bestLease == null ? null : route(bestTunnel, bestLease);
+    }
+
+    /** Each has its own credit to open, and a relay that two of the transfer's tunnels share passes only half of its line to each. */
+    private boolean spreadsOverWideLeases(Need need) {
+        return need == Need.WINDOW_AND_ROOM && keepsToWideLeases();
+    }
+
+    private static int inFlightTo(Lease lease, List<Route> routes) {
+        int datagrams = 0;
+        for (Route route : routes) if (Route.isSame(route.lease, lease)) datagrams += route.inFlight;
+        return datagrams;
     }
 
     /** The routes that bear on the choice of others. Most streams have none. */

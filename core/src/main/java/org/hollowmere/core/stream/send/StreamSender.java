@@ -55,6 +55,9 @@ public final class StreamSender implements Sender {
     /** A transfer that has given way spreads what is left over the last so much of its time. */
     private static final long CATCH_UP_MILLIS = 20_000;
 
+    /** A stalled relay still has the last copy, and may have stalled only because its line is full. */
+    private static final long STALLED_BACKOFF_MILLIS = 1_000;
+
     /** The 45 s of promise 4, and time to make up for a miss. */
     private static final long JUST_STARTED_MILLIS = 60_000;
 
@@ -279,8 +282,7 @@ public final class StreamSender implements Sender {
         boolean news = routes.onLookedUp(drawn) && newer;
         // An idle stream's probes are so far apart that the strikes against its old route may have lapsed.
         if (news && lossDetector.timeouts() > 0 && sendBuffer.isEmpty()) routes.forgetPreferred();
-        if (outgrown || (news && lossDetector.timeouts() > 0))
-            writer.repeatHandshakeIf(lossDetector.giveUpOn(_ -> true));
+        if (outgrown || (news && lossDetector.isRetrying())) writer.repeatHandshakeIf(lossDetector.giveUpOn(_ -> true));
     }
 
     /** The peer's word replaces the leases that were looked up. But those may be the only ones that still work. */
@@ -297,7 +299,7 @@ public final class StreamSender implements Sender {
         Ack ack = cloves.ack();
         if (ack != null) {
             session.onAcknowledged(ack.top() - 1);
-            sendBuffer.onLoanOffered(ack.loan());
+            if (counter >= session.received().newest()) sendBuffer.onLoanOffered(ack.loan());
             if (replyLeases.onAck(ack)) probeTimer.onLeasesConfirmed();
             if (lossDetector.onAck(ack, cloves.ask() == Ask.AGAIN)) probeTimer.onAnswered();
         }
@@ -319,7 +321,7 @@ public final class StreamSender implements Sender {
     }
 
     public void onTransferFromPeer() {
-        replyLeases.onTransfer();
+        if (replyLeases.onTransfer()) oweReceipt();
     }
 
     public void onInitPaid() {
@@ -369,10 +371,10 @@ public final class StreamSender implements Sender {
                 case DELAYED, BUSY -> onQueueAtGateway(route, nack == Nack.BUSY, waitMillis);
                 case UNKNOWN, UNREACHABLE -> {
                     if (route.inFlight > 0) flow().onGone(route.tunnel, route.lease);
-                    onDeadLease(route);
+                    onDeadLease(route, MIN_BACKOFF_MILLIS);
                 }
                 case STALLED -> {
-                    if (!env.load().isCongested()) onDeadLease(route);
+                    if (!env.load().isCongested()) onDeadLease(route, STALLED_BACKOFF_MILLIS);
                 }
             }
         }
@@ -407,8 +409,8 @@ public final class StreamSender implements Sender {
         initPacer.onGatewayBusy();
     }
 
-    private void onDeadLease(Route route) {
-        long backoff = MIN_BACKOFF_MILLIS << route.strikes(env.now());
+    private void onDeadLease(Route route, long leastBackoff) {
+        long backoff = Math.max(leastBackoff, MIN_BACKOFF_MILLIS << route.strikes(env.now()));
         route.backOff(env.now(), env.random().nextLong(backoff, 2 * backoff));
         // A peer that has been silent for longer will ask again, or has gone.
         if (lossDetector.takeBackAnswer(route::equals) && probeTimer.silentMillis() < SendScheduler.NACK_MILLIS)
@@ -676,6 +678,7 @@ public final class StreamSender implements Sender {
         else if (duplicated || (asks && !asksFirst && seeksRestartedPeer())) ask = Ask.TWICE;
         else if (asks && slices.isEmpty()) ask = Ask.ONCE;
         else if (asks && second == null && mayBePatient()) ask = Ask.LATER;
+        else if (asks && sendBuffer.isTransfer()) ask = Ask.TRANSFER;
         if (ask == Ask.LATER) sendBuffer.allowDelay(Ask.LATER_MILLIS);
         transmit(route, ack, ask, slices);
         if (second != null) {

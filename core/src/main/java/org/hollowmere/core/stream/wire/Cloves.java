@@ -48,7 +48,9 @@ public record Cloves(
         /** An earlier datagram was not acknowledged, possibly because the ACK's route is dead. */
         AGAIN,
         /** This reply's ACK and receipt may wait for the next message, for up to {@link #LATER_MILLIS}. */
-        LATER;
+        LATER,
+        /** As {@link #ONCE}. These fragments are a transfer's, which its first short messages would not show. */
+        TRANSFER;
 
         public static final long LATER_MILLIS = 8_000;
     }

@@ -23,7 +23,11 @@ public sealed interface BuildReply {
      * The lease id and 0-RTT key matter only from a gateway. A relay that is {@code shedding} load prefers not to be
      * used.
      */
-    record Accepted(byte[] ephemeral, long leaseId, ZeroRttKey zeroRttKey, boolean shedding) implements BuildReply {}
+    record Accepted(byte[] ephemeral, long leaseId, ZeroRttKey zeroRttKey, boolean shedding) implements BuildReply {
+        public Accepted whileShedding() {
+            return new Accepted(ephemeral, leaseId, zeroRttKey, true);
+        }
+    }
 
     record Refused(BuildRefusal why, int retryAfterSeconds) implements BuildReply {}
 

@@ -26,6 +26,10 @@ final class BuildPriority {
         else empty.remove(direction);
     }
 
+    Iterable<DirectionalPool> emptyPools() {
+        return empty.keySet();
+    }
+
     /** Whether another pool is waiting for its first tunnel in some direction. A twin is not needed to be reached. */
     boolean mustYield(TunnelPool pool) {
         return empty.values().stream()

@@ -137,6 +137,11 @@ public final class CircuitManager {
         return guards.first().stream().filter(selector::mayDial).toList();
     }
 
+    /** Has the pools that found no path try again at once. */
+    public void buildFirstTunnels() {
+        priority.emptyPools().forEach(DirectionalPool::tryAtOnce);
+    }
+
     public void dialGuards() {
         guards.dialThoseInUse();
     }
@@ -220,6 +225,11 @@ public final class CircuitManager {
 
     private long buildsUnderWay() {
         return all.stream().filter(Circuit::isBuilding).count();
+    }
+
+    /** Whether anyone can learn this router's address. */
+    boolean isListed() {
+        return selector.policy().exposure() == null;
     }
 
     boolean isUplinkFull() {

@@ -53,6 +53,11 @@ public final class CongestionState {
         onOverdue();
     }
 
+    /** A tunnel is being replaced because it has stalled or is slow, or a hop has asked for that. */
+    void onTunnelFailing() {
+        failedAt = timers.now();
+    }
+
     /** An answer has not come in time. Behind the longest queues none comes at all, so none can be measured as late. */
     public void onOverdue() {
         lateAnswerAt = timers.now();
@@ -83,12 +88,12 @@ public final class CongestionState {
         if (queueDelay > 0) congestedAt = timers.now();
     }
 
-    /** A relay has refused a build. */
+    /** Relays have refused several builds in a row. */
     void onRefused() {
         refusedAt = timers.now();
     }
 
-    /** Whether one has in the last half minute or so. */
+    /** Whether they have in the last half minute or so. */
     boolean wasRefused() {
         return timers.now() < refusedAt + CONGESTION_MEMORY_MILLIS;
     }

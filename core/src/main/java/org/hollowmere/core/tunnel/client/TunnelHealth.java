@@ -59,6 +59,7 @@ final class TunnelHealth {
     private long roundTrip;
     private long queueDelay;
     private boolean stalled;
+    private boolean stallWasReported;
     private boolean echoWasRepeated;
     private long echoSentAt;
     private long aliveAt;
@@ -72,7 +73,7 @@ final class TunnelHealth {
         this.tunnel = tunnel;
         this.echoTimeout = timers.timer(this::onEchoMissed);
 
-        this.stallTimeout = timers.timer(() -> tunnel.pool.onLongStall(tunnel));
+        this.stallTimeout = timers.timer(() -> tunnel.pool.onLongStall(tunnel, stallWasReported));
         this.reportExpiry = timers.timer(() -> setQueueDelay(0));
         this.roundTrip = buildMillis;
     }
@@ -87,6 +88,10 @@ final class TunnelHealth {
 
     boolean hasJustReportedQueue() {
         return timers.now() < reportedAt + RECENT_REPORT_MILLIS;
+    }
+
+    boolean isProven() {
+        return echoesHeard > 0;
     }
 
     boolean isStalled() {
@@ -127,8 +132,14 @@ final class TunnelHealth {
 
     /** A link on the path has stopped answering. The tunnel is stalled until something gets through. */
     void onStall() {
+        onStall(false);
+    }
+
+    /** The same, where a hop may have said so. */
+    void onStall(boolean reportedByHop) {
         if (!echoTimeout.isSet()) sendEcho();
         if (stalled) return;
+        stallWasReported = reportedByHop;
         setStalled(true);
         stallTimeout.after(tunnel.circuit.link.isSuspected() ? MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS);
         tunnel.pool.probeAll(); // Relays often fail together, and an idle tunnel would not show it for seconds.

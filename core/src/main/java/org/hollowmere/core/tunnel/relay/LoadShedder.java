@@ -9,8 +9,8 @@ import org.hollowmere.core.tunnel.path.PathSelector;
 import org.hollowmere.core.tunnel.path.RelayList;
 
 /**
- * Decides when a relay asks owners to move their tunnels: when its uplink has a standing queue, and the median relay
- * has far more capacity. If all uplinks are alike, moving would only add builds to the load, and senders must slow down
+ * Decides when a relay asks owners to move their tunnels: when its uplink has a standing queue or is overbooked, and the
+ * median relay has far more capacity. If all uplinks are alike, moving would only add builds to the load, and senders must slow down
  * instead.
  */
 final class LoadShedder {
@@ -21,16 +21,16 @@ final class LoadShedder {
     private static final long ASK_EVERY_MILLIS = 15_000;
 
     private final Timers timers;
-    private final BooleanSupplier backlogged;
+    private final BooleanSupplier overloaded;
     private final IntSupplier capacityKbit;
     private final RelayList others;
     private long judgeAt = Long.MIN_VALUE;
     private long askAt = Long.MIN_VALUE;
     private long shedUntil = Long.MIN_VALUE;
 
-    LoadShedder(Timers timers, BooleanSupplier backlogged, IntSupplier capacityKbit, RelayList others) {
+    LoadShedder(Timers timers, BooleanSupplier overloaded, IntSupplier capacityKbit, RelayList others) {
         this.timers = timers;
-        this.backlogged = backlogged;
+        this.overloaded = overloaded;
         this.capacityKbit = capacityKbit;
         this.others = others;
     }
@@ -46,7 +46,7 @@ final class LoadShedder {
     /** Checks the uplink, and returns whether the tunnels' owners should now be asked to replace them. */
     boolean shouldAskToLeave() {
         long now = timers.now();
-        if (now < judgeAt || !backlogged.getAsBoolean()) return false;
+        if (now < judgeAt || !overloaded.getAsBoolean()) return false;
         judgeAt = now + CoDel.INTERVAL_MILLIS;
         if ((long) FAR_WIDER * capacityKbit.getAsInt() > typicalKbit()) return false;
         shedUntil = now + SHED_FOR_MILLIS;

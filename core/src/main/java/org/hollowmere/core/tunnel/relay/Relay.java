@@ -73,7 +73,7 @@ public final class Relay {
         this.instruments = instruments;
         bufferPool = new CellBufferPool(env.timers());
         dials = new DialLimiter(env.timers());
-        shedder = new LoadShedder(env.timers(), this::hasStandingQueue, links::capacityKbit, others);
+        shedder = new LoadShedder(env.timers(), this::isOverloaded, links::capacityKbit, others);
         admission = new TunnelAdmission(
                 env.timers(),
                 () -> Math.min(links.capacityKbit(), limitKbit),
@@ -274,6 +274,11 @@ public final class Relay {
 
     boolean isShedding() {
         return shedder.isShedding();
+    }
+
+    /** A line that has narrowed below its reservations would have a queue within seconds, which would delay our notices. */
+    private boolean isOverloaded() {
+        return hasStandingQueue() || admission.neededKbit() > links.capacityKbit();
     }
 
     private boolean hasStandingQueue() {

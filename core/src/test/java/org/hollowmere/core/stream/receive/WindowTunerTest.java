@@ -25,6 +25,25 @@ class WindowTunerTest {
     }
 
     @Test
+    void noReaderIsOfferedMoreThanHalfOfWhatItReadsBeforeADeadline() {
+        for (long pause = 100; pause < 8_000; pause += 100) {
+            var reader = new WindowTuner();
+            for (long now = 0; now < 30_000; now += pause) {
+                reader.onRead(1 << 18, now);
+                assertThat(4 * pause * reader.offer(Loans.MOST_BYTES, now)).isLessThan(22_500);
+            }
+        }
+    }
+
+    /** Half of it made the sender wait a second time. */
+    @Test
+    void oneLongMessageThatIsReadAtOnceEarnsTheWholeLoan() {
+        tuner.onRead(1 << 20, 0);
+        tuner.onRead(1 << 20, 150);
+        assertThat(tuner.offer(Loans.MOST_BYTES, 150)).isEqualTo(12);
+    }
+
+    @Test
     void anOfferDoesNotShowWhatOtherStreamsHaveOnLoan() throws Malformed {
         var budget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
         var buffer = new ReceiveBuffer(budget, new Address(new byte[32]), () -> {});

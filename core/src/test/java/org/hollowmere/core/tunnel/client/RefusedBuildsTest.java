@@ -6,10 +6,13 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.stream.Stream;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.Notice;
+import org.hollowmere.core.tunnel.relay.Relay;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +71,45 @@ class RefusedBuildsTest {
         assertThat(before).allMatch(Tunnel::isInService);
     }
 
+    /** Its request to leave goes out while the build is under way, when the owner cannot yet read it. */
+    @Test
+    void aHopThatBeginsToShedDuringABuildSaysSoInItsAnswer() throws Exception {
+        App app = owner.host();
+        network.run(30_000);
+        int paths = app.paths.size();
+        long refused = builds("refused");
+        ((OwnedTunnel) app.tunnels().outbound().getFirst()).onRolesChanged();
+        network.runUntil(() -> app.paths.size() > paths);
+        Machine guard = machineOf(app.paths.getLast().getFirst());
+        Relay relay = relayOf(guard);
+        int tunnels = relay.tunnelCount();
+        network.runUntil(() -> relay.tunnelCount() > tunnels);
+
+        shedLoad(guard);
+        network.run(500);
+
+        assertThat(builds("refused")).isGreaterThan(refused);
+    }
+
+    /** Or every window would shrink and every timeout grow, for queues that the replacements will not have. */
+    @Test
+    void theQueuesOfRelaysThatShedCountAsWidespreadOnlyAfterSeveralRefusals() throws Exception {
+        var pool = (TunnelPool) owner.host().tunnels();
+        network.run(30_000);
+        allShedLoad();
+        long refused = builds("refused");
+        pool.load().onOverdue();
+        tellOneEachWay(pool, new Notice(Notice.Kind.LEAVING));
+
+        network.runUntil(() -> builds("refused") > refused);
+        tellOneEachWay(pool, Notice.congested(300));
+        assertThat(pool.load().isCongested()).isFalse();
+
+        network.run(5_000);
+        tellOneEachWay(pool, Notice.congested(300));
+        assertThat(pool.load().isCongested()).isTrue();
+    }
+
     /** One gateway may be a middle hop of the peer, which then has no way to answer. */
     @Test
     void aDestinationThatFindsNoBetterTakesASecondTunnelThroughARelayThatSheds() throws Exception {
@@ -124,11 +166,29 @@ class RefusedBuildsTest {
 
     /** Only a relay far narrower than most ever sheds load, so no real load could make all of them do it. */
     private void allShedLoad() throws ReflectiveOperationException {
-        for (Machine machine : others) {
-            Object relay = field(machine.router(), "relay").get(machine.router());
-            Object shedder = field(relay, "shedder").get(relay);
-            field(shedder, "shedUntil").set(shedder, Long.MAX_VALUE);
-        }
+        for (Machine machine : others) shedLoad(machine);
+    }
+
+    private static void shedLoad(Machine machine) throws ReflectiveOperationException {
+        Object shedder = field(relayOf(machine), "shedder").get(relayOf(machine));
+        field(shedder, "shedUntil").set(shedder, Long.MAX_VALUE);
+    }
+
+    private static Relay relayOf(Machine machine) throws ReflectiveOperationException {
+        return (Relay) field(machine.router(), "relay").get(machine.router());
+    }
+
+    private Machine machineOf(Contact relay) {
+        return others.stream()
+                .filter(machine -> machine.endpoint.equals(relay.endpoint()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void tellOneEachWay(TunnelPool pool, Notice notice) {
+        Stream.<Tunnel>of(pool.inbound().getLast(), pool.outbound().getLast())
+                .map(OwnedTunnel.class::cast)
+                .forEach(tunnel -> tunnel.onNotice(notice, tunnel.circuit.hops.getLast()));
     }
 
     private static Field field(Object owner, String name) throws NoSuchFieldException {

@@ -161,12 +161,16 @@ final class KeyIndex {
         return Optional.empty();
     }
 
-    void writeUnlessRefused(List<KeyPin> pins) throws StorageFailure {
-        if (pins.isEmpty() || !(storage instanceof LogRecovery.Hosts hosts)) return;
-        var _ = MailStore.unlessRefused(() -> {
-            write(pins, hosts.surelyPast());
+    /** False if the hosts have refused them. */
+    boolean writeUnlessRefused(List<KeyPin> pins) throws StorageFailure {
+        return MailStore.unlessRefused(() -> {
+            write(pins);
             return true;
         });
+    }
+
+    void write(List<KeyPin> pins) throws StorageFailure {
+        if (!pins.isEmpty() && storage instanceof LogRecovery.Hosts hosts) write(pins, hosts.surelyPast());
     }
 
     /** Takes room for a new key, if there is any. */

@@ -15,7 +15,7 @@ final class ParcelIndex {
     static final String PARCELS = """
             CREATE TABLE parcels (
                 id INTEGER PRIMARY KEY, position BLOB UNIQUE, label TEXT, first INTEGER, end INTEGER, number INTEGER,
-                stored_at INTEGER, keys BLOB, pass INTEGER, spent INTEGER)""";
+                stored_at INTEGER, keys BLOB, pass INTEGER, spent INTEGER, refused_pins BLOB)""";
     static final String BY_LABEL = "CREATE INDEX by_label ON parcels (label, id)";
     static final String SPENT = "CREATE INDEX spent ON parcels (id) WHERE spent";
     static final String NOTES =
@@ -28,13 +28,14 @@ final class ParcelIndex {
     private static final int REMEMBERED_ERASURES = 16_384;
 
     private static final String ROWS = """
-            SELECT position, id, p.label, first, end, number, keys, pass, coalesce(acknowledged, -1)
+            SELECT position, id, p.label, first, end, number, keys, pass, coalesce(acknowledged, -1), refused_pins
             FROM parcels p LEFT JOIN notes USING (position) WHERE\s""";
 
     /**
      * @param end one more than the last {@code seq} that can be shown, which a repeated message's cannot
      * @param number that of its first letter, as in {@link Shown}
      * @param noted as in its {@link Note}, or -1
+     * @param refusedPins those that must be written before an ack may pass over its repeats
      */
     record Row(
             Position position,
@@ -45,7 +46,8 @@ final class ParcelIndex {
             long number,
             byte[] keys,
             long pass,
-            long noted) {
+            long noted,
+            List<KeyPin> refusedPins) {
         List<Name> names() {
             var parcel = new Name(Section.PARCELS, position);
             return noted < 0 ? List.of(parcel) : List.of(parcel, new Name(Section.NOTES, position));
@@ -100,9 +102,9 @@ final class ParcelIndex {
             var message = new StoredMessage(parcel.label(), letter.seq(), parcel.from(), letter.data());
             shown.add(new Shown(message, number == 0 ? 0 : number + letter.seq() - first));
         }
-        keys.writeUnlessRefused(originals); // Before the row that lets their repeats be erased.
+        boolean arePinned = keys.writeUnlessRefused(originals); // Before the row that lets their repeats be erased.
         scratch.update(
-                "INSERT INTO parcels VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT DO UPDATE SET pass = max(pass, ?8), spent = ?9",
+                "INSERT INTO parcels VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10) ON CONFLICT DO UPDATE SET pass = max(pass, ?8), spent = ?9, refused_pins = ?10",
                 parcel.position(),
                 parcel.label().toString(),
                 first,
@@ -111,7 +113,8 @@ final class ParcelIndex {
                 parcel.storedAt(),
                 MessageKey.toBytes(claimed),
                 pass,
-                shown.isEmpty());
+                shown.isEmpty() && arePinned,
+                arePinned ? new byte[0] : KeyPin.toBytes(originals));
         return shown;
     }
 
@@ -188,6 +191,7 @@ final class ParcelIndex {
                 ROWS + condition,
                 row -> {
                     byte[] claimed = row.getBytes(7);
+                    byte[] refusedPins = row.getBytes(10);
                     return new Row(
                             position(row),
                             row.getLong(2),
@@ -197,7 +201,8 @@ final class ParcelIndex {
                             row.getLong(6),
                             claimed == null ? new byte[0] : claimed,
                             row.getLong(8),
-                            row.getLong(9));
+                            row.getLong(9),
+                            refusedPins == null ? List.of() : KeyPin.parse(refusedPins));
                 },
                 values);
     }

@@ -49,6 +49,7 @@ final class Removal {
                         ? seq
                         : Math.min(seq, row.first() + Math.min(shownUpTo - row.number(), Integer.MAX_VALUE));
                 if (last < row.first()) return;
+                keys.write(row.refusedPins());
                 if (last >= row.end() - 1) erase(row);
                 else if (last >= row.noted()) note(new Note(row.position(), label, last + 1));
                 if (last < row.end()) return; // Mail of an early release may have a later stream under the same label.

@@ -42,6 +42,9 @@ public final class MembershipGossip {
     /** It needs the lists only for a new guard or a new destination's first tunnels. */
     private static final long THRIFTY_LIST_INTERVAL_MILLIS = 600_000;
 
+    /** Its comparison and the quorum reads take about this long. Another meanwhile would fetch the same changes again. */
+    private static final long COMPARISON_LASTS_MILLIS = 7_000;
+
     private static final int ENTRIES_IN_SAMPLE = 128;
     /** Of a sample's buckets, which are at least twice as many. That takes a change of about a tenth of the table. */
     private static final int CHANGED_TO_COMPARE_ALL = 8;
@@ -80,7 +83,7 @@ public final class MembershipGossip {
     private long interval = MIN_INTERVAL_MILLIS;
     private int silentRounds;
     private long listAskedAt;
-    private long compareAllAt = Long.MIN_VALUE;
+    private long comparedAllAt = Long.MIN_VALUE;
     private long listsRefreshedAt = Long.MIN_VALUE;
 
     public MembershipGossip(
@@ -185,27 +188,35 @@ public final class MembershipGossip {
     }
 
     private void sync(Contact peer, boolean ofRound) {
-        boolean wantsRelays = env.now() - listAskedAt + interval > listInterval();
+        boolean wantsRelays = (ofRound || table.isSmall()) && env.now() - listAskedAt + interval > listInterval();
         if (wantsRelays) listAskedAt = env.now();
         // In a large table one list alone would overlap no other.
-        if (wantsRelays && ofRound && !table.isSmall()) fetchLists(1);
+        if (wantsRelays && !table.isSmall()) fetchLists(1);
         boolean itsList = wantsRelays && (table.isSmall() || !table.holds(peer));
-        boolean samples = ofRound && isThrifty() && env.now() < compareAllAt;
+        boolean samples = ofRound && isThrifty() && env.now() < comparedAllAt + THRIFTY_COMPARISON_MILLIS;
         SyncClient.Listener listener = report -> {
-            if (report != null && samples) onSample(report);
-            else if (report != null) onComparison(report);
-            else if (ofRound && (silentRounds > 0 || table.holds(peer)))
-                hurry(ALERT_INTERVAL_MILLIS, ALERT_INTERVAL_MILLIS / 2);
+            if (!samples) onComparison(report);
+            else if (report != null) onSample(report);
+            if (report == null && ofRound && (silentRounds > 0 || table.holds(peer))) hurryAfterFailure();
         };
-        if (samples) client.sample(peer, bucketsInSample(), listener);
-        else client.compare(peer, FloodfillTable.BUCKETS, itsList, ofRound, listener);
+        if (samples) {
+            client.sample(peer, bucketsInSample(), false, listener);
+        } else {
+            comparedAllAt = env.now();
+            client.compare(peer, FloodfillTable.BUCKETS, itsList, ofRound, listener);
+        }
+    }
+
+    private void hurryAfterFailure() {
+        hurry(ALERT_INTERVAL_MILLIS, ALERT_INTERVAL_MILLIS / 2);
     }
 
     private long listInterval() {
         if (isThrifty() && relays.isFull()) return THRIFTY_LIST_INTERVAL_MILLIS;
         boolean calm = localInfo.isFloodfill() || isThrifty() || (interval >= MAX_INTERVAL_MILLIS && !table.isSmall());
-        if (!calm || !relays.isWide()) return 0;
-        if (relays.isThin()) return MAX_INTERVAL_MILLIS;
+        if (!relays.isWide() || (!calm && (table.isSmall() || relays.isThin()))) return 0;
+        // A group of lists takes more CPU than a second of all else, and an outage hurries every router's rounds.
+        if (!calm || relays.isThin()) return MAX_INTERVAL_MILLIS;
         return isThrifty() ? THRIFTY_LIST_INTERVAL_MILLIS : LIST_INTERVAL_MILLIS;
     }
 
@@ -220,20 +231,28 @@ public final class MembershipGossip {
     /** Floodfills count on everyone's learning of a large change within 45 s. */
     private void onSample(Report sample) {
         if (sample.answer().buckets().size() + sample.answer().ids().size() <= CHANGED_TO_COMPARE_ALL) return;
-        compareAllAt = env.now();
-        sync(sample.peer(), false);
+        if (env.now() >= comparedAllAt + COMPARISON_LASTS_MILLIS) sync(sample.peer(), false);
     }
 
-    private void onComparison(Report report) {
-        boolean whole = report.answer().bucketsCovered(report.question()) == FloodfillTable.BUCKETS;
-        compareAllAt = env.now() + (whole ? THRIFTY_COMPARISON_MILLIS : 0);
+    /** Where an answer stops early, a thrifty router asks another floodfill about the rest. Others leave it to later rounds. */
+    private void onComparison(@Nullable Report report) {
         verify(report);
+        if (report == null) comparedAllAt = Long.MIN_VALUE;
+        if (report == null || !isThrifty() || report.isComplete()) return;
+
+        otherFloodfills(1)
+                .forEach(peer -> client.compareRest(report, peer, rest -> {
+                    onComparison(rest);
+                    if (rest == null) hurryAfterFailure();
+                }));
     }
 
     private void crossCheck(Contact outsider, List<Contact> others) {
-        client.compare(outsider, FloodfillTable.BUCKETS, false, false, report -> {
+        Runnable check = () -> client.compare(outsider, FloodfillTable.BUCKETS, false, false, report -> {
             if (report != null) quorum.verifyAgainst(others, report);
         });
+        if (isThrifty()) env.timers().after(COMPARISON_LASTS_MILLIS, check);
+        else check.run();
     }
 
     private void verify(@Nullable Report report) {
@@ -264,8 +283,9 @@ public final class MembershipGossip {
         judge.settleHearsay(slice);
         // The vote may have dropped floodfills that are only newer than it.
         if (wasCaughtUp && table.size() < size) hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS / 4);
-        if (!wasCaughtUp && judge.isCaughtUp()) onCaughtUp();
+        // The witnesses first, so that their answers do not queue behind the lists.
         if (judge.stage() == TableJudge.Stage.VOTED) quorum.callWitnesses(onProgress);
+        if (!wasCaughtUp && judge.isCaughtUp()) onCaughtUp();
         onProgress.run();
     }
 
@@ -298,7 +318,12 @@ public final class MembershipGossip {
                 .map(RouterInfo::contact)
                 .distinct()
                 .filter(localInfo::canUse)
-                .forEach(peer -> client.compare(peer, 1, true, false, this::verify));
+                .forEach(this::fetchList);
+    }
+
+    private void fetchList(Contact peer) {
+        if (isThrifty()) client.sample(peer, 1, true, _ -> onProgress.run());
+        else client.compare(peer, 1, true, false, this::verify);
     }
 
     /**
@@ -320,7 +345,7 @@ public final class MembershipGossip {
 
     private void onVerified(int behindBy) {
         // The table was far behind, so more changes are likely.
-        if (behindBy > Math.clamp(table.size() / 20, 1, MembershipSync.MAX_FLOODFILLS / 10))
+        if (!isThrifty() && behindBy > Math.clamp(table.size() / 20, 1, MembershipSync.MAX_FLOODFILLS / 10))
             hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS);
         onProgress.run();
     }

@@ -19,6 +19,7 @@ import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.membership.self.LocalRouterInfo;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -79,6 +80,13 @@ final class SyncClient {
         ask(peer, first, digests(first, buckets), wantsRelays, mayProbe, listener);
     }
 
+    /** Compares the buckets that an earlier answer did not reach. */
+    void compareRest(Report earlier, Contact peer, Listener listener) {
+        int covered = earlier.answer().bucketsCovered(earlier.question());
+        int first = earlier.question().bucket(covered);
+        ask(peer, first, digests(first, earlier.question().digests().length - covered), false, false, listener);
+    }
+
     /** Finds out which of our entries the peer lacks. The answer may leave out what only the peer has. */
     void confirm(Contact peer, Listener listener) {
         int first = env.random().nextInt(FloodfillTable.BUCKETS);
@@ -89,11 +97,11 @@ final class SyncClient {
     }
 
     /** Only finds out which of so many buckets differ. The ids in the answer are left as they are. */
-    void sample(Contact peer, int buckets, Listener listener) {
+    void sample(Contact peer, int buckets, boolean wantsRelays, Listener listener) {
         int first = env.random().nextInt(FloodfillTable.BUCKETS);
         send(
                 peer,
-                new Question(first, digests(first, buckets), false, false, new byte[0], newIds()),
+                new Question(first, digests(first, buckets), wantsRelays, false, new byte[0], newIds()),
                 observing(peer, listener));
     }
 
@@ -131,6 +139,10 @@ final class SyncClient {
         }
     }
 
+    boolean isLineBusy() {
+        return downloads.isLineBusy();
+    }
+
     /** How many peers have answered about this bucket, and can still be expected to reach their listeners. */
     long answersOnTheWay(int bucket) {
         return completing.stream()
@@ -162,7 +174,13 @@ final class SyncClient {
         peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
             @Override
             public void onPart() {
+                downloads.onAnyPart();
                 if (download != null) download.onPart();
+            }
+
+            @Override
+            public long deadline() {
+                return download == null ? Long.MIN_VALUE : download.failsAt();
             }
 
             @Override
@@ -197,6 +215,7 @@ final class SyncClient {
 
         private final Listener listener;
         private long answeredAt;
+        private long overdueAt = Timers.NEVER;
         private boolean fetched;
         private boolean wantsAdditions = true;
 
@@ -223,14 +242,15 @@ final class SyncClient {
         }
 
         boolean isOverdue() {
-            return env.now() - answeredAt >= Downloads.DEADLINE_MILLIS;
+            return env.now() >= overdueAt;
         }
 
         private void complete(Answer answer) {
             if (!answer.ids().isEmpty()
                     && !fetched
-                    && !isOverdue()
+                    && env.now() - answeredAt < Downloads.LONGEST_MILLIS
                     && downloads.await(question.firstBucket(), () -> complete(answer))) return;
+            overdueAt = Math.min(overdueAt, env.now() + Downloads.DEADLINE_MILLIS);
             IdResolver.Result result = resolver.resolve(answer, ids, expected, wantsAdditions);
             if (result.unknown().isEmpty()) {
                 finish(result.answer());

@@ -20,6 +20,7 @@ import org.hollowmere.core.netdb.membership.trust.TableJudge;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.RestartTimers;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.path.RelayList;
 
@@ -35,7 +36,7 @@ public final class RelaySample implements RelayList {
     public static final int MAX_GROUPS = FloodfillTable.SMALL;
 
     private static final int MIN_LISTS = 4;
-    /** More lists are kept only while the sample is {@linkplain #isThin thin}. */
+    /** More lists are kept only while the sample is {@linkplain #isThin thin}, or has few relays but floodfills. */
     private static final int USUAL_LISTS = 10 * Registrars.SUBNETS;
 
     private static final int MAX_LISTS = MAX_GROUPS * Registrars.SUBNETS;
@@ -53,6 +54,12 @@ public final class RelaySample implements RelayList {
     private static final long REMEMBER_DRAWN_MILLIS = 86_400_000;
     private static final long REMEMBER_AGAIN_MILLIS = 120_000;
 
+    /** A merge takes milliseconds, and in an outage lists and the table change several times a second. */
+    private static final long MERGE_DELAY_MILLIS = 5_000;
+
+    /** Every router's table has a new floodfill by then. */
+    private static final long PROMOTION_SPREADS_MILLIS = 45_000;
+
     private record Listed(Contact floodfill, List<RouterInfo> relays) {}
 
     private final Timers timers;
@@ -68,6 +75,13 @@ public final class RelaySample implements RelayList {
 
     /** What two lists have named, in case only one floodfill is left. A large table shrinks to a small one first. */
     private final ExpiringMap<Contact, Boolean> drawnBefore;
+
+    private final Timer delayedMerge;
+    /** Whether there is so much to draw from that changes can wait for {@link #delayedMerge}. */
+    private boolean ample;
+
+    /** Relays that a list has shown as floodfills before the table. The roles would shift if they went missing meanwhile. */
+    private final ExpiringMap<RouterId, Boolean> justPromoted;
 
     private long rememberedAt;
     private long narrowUsableAt = Timers.NEVER;
@@ -101,11 +115,24 @@ public final class RelaySample implements RelayList {
         this.usable = usable;
 
         drawnBefore = new ExpiringMap<>(timers, REMEMBER_DRAWN_MILLIS, THIN_BELOW);
+        delayedMerge = timers.timer(() -> {
+            changed |= ample;
+            ample = isWide() && !isThin();
+        });
+
+        justPromoted = new ExpiringMap<>(timers, PROMOTION_SPREADS_MILLIS, THIN_BELOW);
     }
 
     /** Which floodfill may list which relays depends on the table, so the lists must be merged again. */
     public void onTableChanged() {
-        changed = true;
+        onChanged();
+    }
+
+    private void onChanged() {
+        ample &= !floodfills.isSmall();
+        changed |= !ample;
+        if (!floodfills.isSmall())
+            delayedMerge.noLaterThan(timers.now() + (ample ? MERGE_DELAY_MILLIS : MERGE_DELAY_MILLIS / 5));
     }
 
     /** Takes the list of each answer, which may be empty. */
@@ -116,14 +143,22 @@ public final class RelaySample implements RelayList {
             narrowUsableAt = Math.min(narrowUsableAt, timers.now() + RestartTimers.RELAY_LIST_TIMEOUT);
         if (!listsRelays) return;
         // Before the lists change, or it depends on when they were merged.
-        int most = lists.size() >= USUAL_LISTS && isThin() ? MAX_LISTS : USUAL_LISTS;
+        int most = lists.size() >= USUAL_LISTS && (isThin() || isProvisional()) ? MAX_LISTS : USUAL_LISTS;
+        if (!floodfills.isLarge())
+            relays.stream().filter(this::isPromotion).forEach(relay -> justPromoted.put(relay.id(), true));
         lists.remove(subnet);
         if (lists.size() >= most) lists.pollFirstEntry();
         List<RouterInfo> dialable =
                 relays.stream().filter(relay -> usable.test(relay.contact())).toList();
         lists.put(subnet, new Listed(peer, dialable));
-        changed = true;
+        onChanged();
         if (floodfills.isSmall()) rememberDrawn();
+    }
+
+    private boolean isPromotion(RouterInfo relay) {
+        return relay.isFloodfill()
+                && !floodfills.holds(relay.contact())
+                && listed().stream().anyMatch(earlier -> earlier.isSameRouter(relay) && !earlier.isFloodfill());
     }
 
     /** It takes a merge. Once no more can be remembered, the lists of one round need not each cause that. */
@@ -135,7 +170,7 @@ public final class RelaySample implements RelayList {
 
     public void forget(Contact floodfill) {
         // A few lists are always kept, since the failure may be our own connection's.
-        if (lists.size() > MIN_LISTS) changed |= lists.values().removeIf(list -> list.floodfill.equals(floodfill));
+        if (lists.size() > MIN_LISTS && lists.values().removeIf(list -> list.floodfill.equals(floodfill))) onChanged();
     }
 
     /** None before the table is agreed, so that no tunnel, lookup or publication precedes that. */
@@ -193,6 +228,15 @@ public final class RelaySample implements RelayList {
     @Override
     public boolean isProvisional() {
         return all().isEmpty() || provisional;
+    }
+
+    @Override
+    public long existsSince() {
+        return Stream.concat(floodfills.all().stream(), listed().stream())
+                .filter(RouterInfo::isDated)
+                .mapToLong(RouterInfo::issuedAt)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Whether it has enough relays, from enough floodfills, to choose well. */
@@ -314,7 +358,8 @@ public final class RelaySample implements RelayList {
         for (Map<Long, Entry> members : relays.values()) {
             members.values()
                     .removeIf(
-                            relay -> listedAsFloodfills.contains(relay.contact().id()));
+                            relay -> listedAsFloodfills.contains(relay.contact().id())
+                                    && !justPromoted.has(relay.contact().id()));
         }
         floodfillsAsRelays().forEach(floodfill -> put(relays, floodfills.position(floodfill), floodfill.asRelay()));
         relays.values().removeIf(Map::isEmpty);

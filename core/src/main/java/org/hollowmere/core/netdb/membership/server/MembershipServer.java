@@ -18,6 +18,7 @@ import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.membership.self.LocalRouterInfo;
 import org.hollowmere.core.netdb.membership.trust.TableJudge;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipServer {
     private static final int MAX_QUEUED = 700;
 
+    /** In packets. A starting router's proxy sends its third of the full table at once, where slow start took four round trips. */
+    private static final int MAX_FIRST_FLIGHT = 160;
+
+    private static final int USUAL_FIRST_FLIGHT = 30;
+    private static final int PACKETS_PER_STEP = 13;
+    private static final long STEP_MILLIS = 20;
+
     /** Checking a router info's signature takes the router's thread, and one packet holds nine. */
     static final int CHECKS_PER_SECOND = 500;
 
@@ -36,6 +44,7 @@ public final class MembershipServer {
     private static final int IDS_PER_ROUTER_INFO = 16;
 
     private final Crypto crypto;
+    private final Timers timers;
     private final FloodfillTable table;
     private final TableJudge judge;
     private final MembershipGossip gossip;
@@ -60,6 +69,7 @@ public final class MembershipServer {
             MembershipSync.RouterInfoReader routerInfoReader,
             int upKbit) {
         this.crypto = env.crypto();
+        this.timers = env.timers();
         this.table = table;
         this.judge = judge;
         this.gossip = gossip;
@@ -103,10 +113,19 @@ public final class MembershipServer {
         var reply = new MembershipSync.Answer(judge.isCaughtUp(), buckets, listed);
         ShortIds ids = question.ids();
         // With under one entry to a bucket, ids would save nothing, and cost the asker a second call.
-        if (ids != null && table.size() >= FloodfillTable.BUCKETS) reply = reply.shortened(ids, crypto);
+        if (ids != null && table.size() >= FloodfillTable.BUCKETS && budget.takeIds(link, routerInfos))
+            reply = reply.shortened(ids, crypto);
         int omitted = routerInfos - reply.floodfillCount();
         budget.onServed(link, 1 + reply.floodfillCount() + omitted / IDS_PER_ROUTER_INFO + listed.size());
         answer.accept(reply.toBytes());
+        if (ids == null) widenWindow(link, USUAL_FIRST_FLIGHT);
+    }
+
+    /** In steps, since a path reorders the packets of one long burst, and the link would resend a sixth of them. */
+    private void widenWindow(Link link, int packets) {
+        link.openWindow(packets);
+        if (packets < Math.min(link.queued(), MAX_FIRST_FLIGHT))
+            timers.after(STEP_MILLIS, () -> widenWindow(link, packets + PACKETS_PER_STEP));
     }
 
     /**

@@ -2,12 +2,16 @@ package org.hollowmere.core.netdb.membership.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
@@ -23,6 +27,7 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -44,6 +49,10 @@ class FullTableTest {
     private final Map<Endpoint, RouterInfo> relayInfos = new HashMap<>();
     private final List<Peer> cards =
             Stream.generate(this::addFloodfill).limit(FLOODFILLS).toList().subList(0, 20);
+
+    private int listsServed;
+
+    private long listAskedAt;
 
     FullTableTest() {
         for (int i = 0; i < RELAYS; i++) {
@@ -75,6 +84,41 @@ class FullTableTest {
 
         assertThat(network.now() - startedAt).isLessThan(10_000);
         assertThat(laptop.netDb().floodfills().all()).isEqualTo(truth.all());
+    }
+
+    /** It used to take its queued answers for lost, and ask for so many more that the table never arrived. */
+    @Test
+    void aSourceOnASlowLineJoins() {
+        Machine laptop = laptop();
+        network.settle(laptop.endpoint, new Downlink(laptop, 300, _ -> true));
+
+        assertThat(millisToJoin(laptop)).isLessThan(30_000);
+    }
+
+    /** Its parts must not pass for those of a slow line, for which the router would wait much longer. */
+    @Test
+    void aProxyThatTricklesItsPartsOnlyCostsItSeconds() {
+        Machine laptop = laptop();
+        var heard = new LinkedHashSet<Endpoint>();
+        network.settle(laptop.endpoint, new Downlink(laptop, 25, from -> {
+            heard.add(from);
+            return from.equals(heard.getFirst());
+        }));
+
+        assertThat(millisToJoin(laptop)).isLessThan(15_000);
+    }
+
+    /** Joining then takes three round trips: a handshake, the table, and the witnesses with the lists. */
+    @Test
+    void realProxiesSendTheTableInOneFlight() {
+        List<Machine> relays =
+                Stream.generate(() -> network.join(bootstrap())).limit(6).toList();
+        network.run(10_000);
+        Machine laptop = network.join(relays.stream().map(Machine::introduction).toList());
+        laptop.becomePersonalRouter();
+        network.uplinkDelays.put(laptop.endpoint, 400);
+
+        assertThat(millisToJoin(laptop)).isLessThan(4 * 450);
     }
 
     @Test
@@ -120,9 +164,77 @@ class FullTableTest {
     /** Its relays do not exist, so only its packets to and from floodfills count. */
     @Test
     void aSleepingDeviceCatchesUpCheaplyAtEachCall() {
-        Machine laptop =
-                network.join(cards.stream().map(card -> card.routerInfo).toList());
+        assertCallsAreCheap(0);
+    }
+
+    /** Its rounds used to overlap there, and to fetch the same changes again. */
+    @Test
+    void evenOnALineWithALongRoundTrip() {
+        assertCallsAreCheap(300);
+    }
+
+    /** A new floodfill denies records after 45 s, and expects their owners to know of it by then. */
+    @Test
+    void andStillLearnsOfALargeChangeWithin45Seconds() {
+        Machine laptop = start();
+        for (int change = 0; change < 4; change++) {
+            network.run(100_000);
+            for (int i = 0; i < FLOODFILLS / 4; i++) addFloodfill();
+            network.run(45_000);
+
+            assertThat(laptop.netDb().floodfills().size()).isEqualTo(truth.size());
+        }
+    }
+
+    /** Each unknown floodfill that calls causes an audit, as an outage does. That used to count as a fetch of lists. */
+    @Test
+    void auditsDoNotPutOffTheListsOfRelays() {
+        Machine relay = network.join(bootstrap());
+        network.run(60_000);
+
+        for (int second = 0; second < 400; second += 25) {
+            new LyingFloodfill(network, network.newSubnet()).announceTo(relay);
+            network.run(10_000);
+            assertThat(network.now() - listAskedAt).isLessThan(25_000);
+            network.run(15_000);
+        }
+    }
+
+    /** It would show its address to ten holders of backups, which only a small network needs. */
+    @Test
+    void shortListsOfRelaysDoNotMakeTheNetworkSeemSmall() {
+        peers.values().forEach(peer -> peer.registered.removeIf(relay -> (relay.low() >> 16) % 50 != 0));
+        Machine laptop = start();
+
+        assertThat(((RelaySample) laptop.netDb().relays()).isThin()).isTrue();
+        assertThat(laptop.netDb().knowsNearlyAllRelays()).isFalse();
+    }
+
+    /** Each costs milliseconds of CPU, at every router at once, and just when they all need it to repair tunnels. */
+    @Test
+    void anOutageMakesARelayFetchAndMergeFewLists() {
+        Machine relay = network.join(bootstrap());
+        network.run(60_000);
+        List<Endpoint> dying = List.copyOf(peers.keySet()).subList(FLOODFILLS * 4 / 5, FLOODFILLS);
+        dying.forEach(network::evict);
+        listsServed = 0;
+
+        int merges = 0;
+        for (Endpoint dead : dying) {
+            truth.remove(Objects.requireNonNull(peers.get(dead)).routerInfo);
+            List<RelayList.Entry> before = relay.netDb().relays().candidates();
+            network.run(125);
+            if (!relay.netDb().relays().candidates().equals(before)) merges++;
+        }
+
+        assertThat(listsServed).isBetween(3, 15);
+        assertThat(merges).isBetween(1, 12);
+    }
+
+    private void assertCallsAreCheap(int delayMillis) {
+        Machine laptop = network.join(bootstrap());
         laptop.becomeSleepingDevice(86_400_000);
+        network.uplinkDelays.put(laptop.endpoint, delayMillis);
         Sleep sleep = laptop.router().sleep();
         network.runUntil(sleep::isAsleep);
 
@@ -139,35 +251,26 @@ class FullTableTest {
         }
     }
 
-    /** A new floodfill denies records after 45 s, and expects their owners to know of it by then. */
-    @Test
-    void andStillLearnsOfALargeChangeWithin45Seconds() {
-        Machine laptop = start();
-        for (int change = 0; change < 4; change++) {
-            network.run(100_000);
-            for (int i = 0; i < FLOODFILLS / 4; i++) addFloodfill();
-            network.run(45_000);
-
-            assertThat(laptop.netDb().floodfills().size()).isEqualTo(truth.size());
-        }
-    }
-
-    /** It would show its address to ten holders of backups, which only a small network needs. */
-    @Test
-    void shortListsOfRelaysDoNotMakeTheNetworkSeemSmall() {
-        peers.values().forEach(peer -> peer.registered.removeIf(relay -> (relay.low() >> 16) % 50 != 0));
-        Machine laptop = start();
-
-        assertThat(((RelaySample) laptop.netDb().relays()).isThin()).isTrue();
-        assertThat(laptop.netDb().knowsNearlyAllRelays()).isFalse();
-    }
-
     private Machine start() {
-        Machine laptop =
-                network.join(cards.stream().map(card -> card.routerInfo).toList());
-        laptop.becomePersonalRouter();
-        network.runUntil(() -> laptop.netDb().awaited() == null);
+        Machine laptop = laptop();
+        millisToJoin(laptop);
         return laptop;
+    }
+
+    private long millisToJoin(Machine laptop) {
+        long startedAt = network.now();
+        network.runUntil(() -> laptop.netDb().awaited() == null);
+        return network.now() - startedAt;
+    }
+
+    private Machine laptop() {
+        Machine laptop = network.join(bootstrap());
+        laptop.becomePersonalRouter();
+        return laptop;
+    }
+
+    private List<RouterInfo> bootstrap() {
+        return cards.stream().map(card -> card.routerInfo).toList();
     }
 
     private Peer addFloodfill() {
@@ -194,6 +297,38 @@ class FullTableTest {
                 .sum();
         System.out.printf("a client with the full table: %,d bytes%n", bytes);
         return bytes;
+    }
+
+    /** A narrow line with a queue, for the packets of some senders. */
+    private final class Downlink implements VirtualNetwork.Resident {
+        private static final int QUEUE_PACKETS = 60;
+
+        private final Machine machine;
+        private final int kbit;
+        private final Predicate<Endpoint> isSlowed;
+        private final Queue<VirtualNetwork.Packet> queue = new ArrayDeque<>();
+        private long freeAt;
+
+        Downlink(Machine machine, int kbit, Predicate<Endpoint> isSlowed) {
+            this.machine = machine;
+            this.kbit = kbit;
+            this.isSlowed = isSlowed;
+        }
+
+        @Override
+        public void hear(VirtualNetwork.Packet packet) {
+            if (!isSlowed.test(packet.from())) machine.hear(packet);
+            else if (queue.size() < QUEUE_PACKETS) queue.add(packet);
+        }
+
+        @Override
+        public void turn() {
+            if (!queue.isEmpty() && network.now() >= freeAt) {
+                freeAt = network.now() + 8L * queue.element().bytes().length / kbit;
+                machine.hear(queue.remove());
+            }
+            machine.turn();
+        }
     }
 
     /** Gives a peer turns only after a packet. Thousands of idle ones would be most of the tests' time. */
@@ -241,7 +376,9 @@ class FullTableTest {
 
         @Override
         protected Answer answer(Endpoint asker, Question question) {
+            if (question.wantsRelays()) listAskedAt = network.now();
             ShortIds ids = question.ids();
+            if (question.wantsRelays()) listsServed++;
             wasAskedForEntries |= ids != null && !ids.wanted().isEmpty();
             var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
             for (int i = 0, count = 0; i < question.digests().length && count < MembershipSync.MAX_FLOODFILLS; i++) {
