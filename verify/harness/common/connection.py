@@ -49,8 +49,12 @@ class Connection(asyncio.Protocol):
         self._line_start = self._queued_until = 0
 
     async def connect(self) -> bool:
-        with contextlib.suppress(OSError):
-            await asyncio.get_running_loop().create_unix_connection(lambda: self, str(self.folder / "api.sock"))
+        try:
+            with contextlib.suppress(OSError):
+                await asyncio.get_running_loop().create_unix_connection(lambda: self, str(self.folder / "api.sock"))
+        except asyncio.CancelledError:
+            self.abort()  # asyncio closes it, which would look as if the router had.
+            raise
         return self.open
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:

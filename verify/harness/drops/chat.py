@@ -1,6 +1,7 @@
 """People who use `hollowmere chat`, as its guide says. Only what they type and what it prints is recorded."""
 
 import asyncio
+import functools
 import base64
 import contextlib
 import re
@@ -20,6 +21,11 @@ from router.backbone import machine
 
 GROUP, PATIENCE_S = "#desk", 240
 Keyboard = Callable[[str], None]
+
+
+def _enter(keyboard: asyncio.StreamWriter, line: str) -> None:
+    if not keyboard.is_closing():
+        keyboard.write(f"{line}\n".encode())
 
 
 class Chatter:
@@ -50,7 +56,7 @@ class Chatter:
         keyboard, screen = chat.stdin, chat.stdout
         assert keyboard and screen
         listening = spawn(listen(screen))
-        await typist(lambda line: None if keyboard.is_closing() else keyboard.write(f"{line}\n".encode()))
+        await typist(functools.partial(_enter, keyboard))
         if ending == "crash":
             await self.router.stop()
         keyboard.close()
@@ -65,8 +71,10 @@ class Chatter:
         """It first waits until the chat has printed nothing for so many seconds."""
 
         async def typist(enter: Keyboard) -> None:
-            self.last_printed = now()
+            since = self.last_printed = now()
             await until(lambda: now() >= self.last_printed + quiet, PATIENCE_S)
+            if quiet:
+                note("fell_quiet", who=self.name, since=since)
             for line in lines:
                 enter(line)
 

@@ -56,7 +56,8 @@ LINES = {
     "arrived": _history("dia", "cem", "cem", "m1", "m2"),
     "own copy": line("saved", 291, who="cem", msg="m3", sum="s"),
     "saved": line("saved", 291, who="dia", msg="m3", sum="s"),
-    "read all": line("read_all", 295, to=BEN),
+    "read all": line("read_all", 295, to=BEN, conn=4, since=100),
+    "fetched": line("fell_quiet", 280, who="dia", since=240),
     "end": line("end", 300, away=[]),
     "control": line("control", 301, found=True),
 }
@@ -102,6 +103,8 @@ FORGERIES: list[tuple[str, Forgery]] = [
     ("R88 chat-failed", {"exited": dict(code=1)}),
     ("R89 chat-not-intact", {"saved": dict(sum="other")}),
     ("R89 chat-not-intact", {"arrived": _history("dia", "cem", "eli", "m1", "m2")}),
+    ("R90 backlog-read-slowly", {"got a/1": dict(conn=4, t=229)}),
+    ("R90 chat-fetches-slowly", [line("said", 261, who="dia", text=LINES["arrived"]["lines"][0])]),
 ]
 HARMLESS: list[Forgery] = [{"done a/1": fail(13, "a/1", "mailbox_unavailable"), "closed": lapse("closed", 5, 20, None)}]
 SAMPLE = Sample(LINES, FORGERIES, HARMLESS)

@@ -98,11 +98,11 @@ class Person:
                     await writing()
                     writer.cancel()
                 else:
-                    waiting = unread[self.dest]
+                    waiting, began = unread[self.dest], now()
                     while (left := len(waiting)) and await until(lambda: len(waiting) < left, RECOVER_S):
                         pass
                     await sleep(8)  # For any mail that should not come.
-                    note("read_all", to=self.dest)
+                    note("read_all", to=self.dest, conn=conn.id, since=began)
                 self.answers = False
                 if patient:
                     await until(lambda: not conn.outcomes, 3 * OUTCOME_S)

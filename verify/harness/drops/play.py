@@ -55,4 +55,4 @@ async def play() -> None:
         await asyncio.gather(*(chatter.script(quiet=quiet) for chatter in chatters))
     await asyncio.gather(*(chatter.record_history() for chatter in chatters))
     end_load(())
-    group.search((chatters[0] if chatters else stranger).router)
+    group.search(chatters[0].router if chatters else stranger.router)

@@ -142,7 +142,8 @@ public final class HostilePeer {
     private static GarlicSession open(PreKey key) throws Exception {
         var target = new Party(victim, leaseSet.incarnation());
         byte[] secret = crypto.agreementSecretOf(keys.reveal());
-        SessionInit.Made made = SessionInit.make(crypto, random, new Party(keys.address(crypto), 7), secret, target, key);
+        var self = new Party(keys.address(crypto), 7);
+        SessionInit.Made made = SessionInit.make(crypto, random, self, secret, target, key, null);
         var envelope = new Envelope(crypto, victim, leaseSet.incarnation());
         var session = new GarlicSession(crypto, new Timers(0), envelope, made.secret(), made.init());
         byte[] challenge = made.init().challenge(crypto, session.sendTag());

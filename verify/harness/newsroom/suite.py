@@ -23,6 +23,7 @@ from newsroom.rounds.forgeries import ROUNDS_SAMPLE
 from newsroom.rounds.plan import play_rounds
 from newsroom.routers import start_relays
 from newsroom.stories.days import Calendar
+from newsroom.stories.upgrade import change_programs
 from newsroom.story import STORIES, Story
 
 load_all("newsroom.rules")
@@ -47,6 +48,8 @@ async def _tell_stories(part: str) -> None:
     chosen = {name: tell for name, (of, tell) in STORIES.items() if of == part and name in only}
     if part == "calendar":
         run.clock = int(7 * 3600 + 60 - time.time() % 86400)  # Each day begins at 07:01, the hour of the notice.
+    if part == "upgrade":
+        change_programs()
     await start_relays()
     Calendar.running, at_once = len(chosen), asyncio.Semaphore(3 if part == "pages" else 6)
     days = [Calendar.conduct()] if part == "calendar" else []
@@ -79,7 +82,10 @@ def _choose() -> list[str]:
     known([args.plant], PLANTS)
     known([str(args.overlap)], ["0", "1", "2"])
     known(args.only.split(","), STORIES)
-    return sorted({STORIES[name][0] for name in args.only.split(",") if name})
+    implied = sorted({STORIES[name][0] for name in args.only.split(",") if name})
+    if "upgrade" in args.plans + implied and not args.released:
+        raise ValueError("the plan upgrade needs --released")
+    return implied
 
 
 def _sentence_problems(_: Suite) -> Iterator[str]:
@@ -100,6 +106,7 @@ SUITE = Suite(
     dict.fromkeys(["calendar", "hosts", "hostile", "load3", "load2", "roster", "pages", "desks"], ""),
     {
         "hostile-of-two": "",
+        "upgrade": "",
         "crowd": "",
         "power": "--nemesis blackout",
         **dict.fromkeys(["rounds2", "rounds3"], "--seconds 240"),
@@ -108,6 +115,7 @@ SUITE = Suite(
     [
         ("only", "", "only these stories, with commas between; of: " + " ".join(STORIES)),
         ("nemesis", "kill,pause,partition,full,errors,quota,wipe,rollback,replace", "also: blackout, none"),
+        ("released", "", "the whole path of a built 179b17f6's launcher, for the plan upgrade"),
         ("sources", 4, "in a load"),
         ("seconds", 180, "of faults, in a load or in rounds"),
         ("overlap", 0, "how many hosts may be failing at once in a load, 1 or 2 (default: all but one)"),

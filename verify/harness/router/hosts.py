@@ -2,6 +2,7 @@
 
 import re
 
+from common.disks import mount
 from common.history import history
 from common.processes import hollowmere
 from common.settings import args
@@ -17,13 +18,15 @@ async def operate(*words: object) -> str:
 
 async def plan_hosts() -> None:
     """Before the routers start."""
-    if not args.hosts and not re.search(TAKE_DISKS + "|slow-hosts", args.nemesis):
+    if not args.hosts and not re.search(TAKE_DISKS + "|slow-hosts|full-(token|drop|hosts)|hosts-quota", args.nemesis):
         return
     run.hosts = run.relays[-3:]
     await operate("found", "--wait-minutes", 0, "--bootstrap", args.out / "bootstrap")
     await operate("token", "all")
     for number, host in enumerate(run.hosts, 1):
         host.options += ["--mail-host", str(args.out / f"group/host-{number}.key")]
+        if "full-hosts" in args.nemesis:
+            mount(host.dir, "200m")
     run.place = {"hosts": (args.out / "group/tokens/all.token").read_text()}
 
 

@@ -49,6 +49,7 @@ EXTRA_PLANS = {
     "long-partition": "--nemesis long-partition --routers 24 --ends 4 --load 0.3 --seconds 240",
     "narrow": "--nemesis narrow+kill-ends --routers 16 --delay 30 --seconds 120",
     "slow-hosts": "--nemesis slow-hosts --routers 14 --load 0.6 --seconds 1",
+    "full-hosts": "--nemesis full-token,full-drop,hosts-quota,full-hosts --routers 14 --load 0.5 --seconds 1",
     "twin": "--nemesis twin --seconds 70",
     "mtu": "--nemesis mtu --seconds 1",
     "calm": "--nemesis none --seconds 660 --delay 50",

@@ -89,13 +89,22 @@ class Siege:
             await sleep(10)
 
     async def write(self, label: int) -> str:
-        last = await self.user.transmit(label, bytes(1000), to=self.mailbox.me)
+        since, last = now(), await self.user.transmit(label, bytes(1000), to=self.mailbox.me)
         self.user.ask("close", stream=label)
+        note("written", since=since, last=last)
         return "ok" if last.event == "delivered" else str(last.reason or last.error)
+
+    async def watch(self) -> None:
+        """Only so that a failure can be traced."""
+        while True:
+            for who, conn in ("victim", self.mailbox), ("user", self.user):
+                note("status", who=who, since=now(), status=await conn.ask("status"))
+            await sleep(5)
 
 
 async def _play() -> None:
     await (siege := Siege()).start()
+    spawn(siege.watch())
     for name in ATTACKS:
         if name in args.attacks.split(","):
             spawn(siege.attack(name))

@@ -1,5 +1,6 @@
 """What `hollowmere chat` promises, judged by what it printed, and by everyone's history at the end."""
 
+import itertools
 import re
 from collections.abc import Iterator
 
@@ -9,6 +10,7 @@ from common.rules import Cases
 from drops.hosts import MARK
 from drops.record import DropsRecord, rule
 
+BACKLOG_S = 20
 MESSAGE = re.compile(
     r"\[(?P<number>\d+)] \S+ \S+ (?P<by>[\w-]+)(?: to (?P<to>#?\w+))?(?:, a file)?: (?P<msg>m\d+)(?P<rest>.*)"
 )
@@ -53,6 +55,16 @@ def a_chat_that_ends_well_has_kept_all(h: DropsRecord) -> Cases:
     for e in h.of["exited"]:
         if e.ending == "quit" and e.since > h.of["healed"][0].t:
             yield "R88 chat-failed", e.code == 0, e, e.code
+
+
+@rule("R90 chat-fetches-slowly")
+def a_chat_fetches_its_backlog_in_time(h: DropsRecord) -> Cases:
+    """What a run prints after its card is its history, and no arrival."""
+    runs = index(h.of["said"], lambda x: x.run).values()
+    news = [x for run in runs for x in itertools.takewhile(lambda said: "hollowmere:drop:" not in said.text, run)]
+    for e in (e for e in h.of["fell_quiet"] if e.since > h.of["healed"][0].t):
+        late = [x for x in news if x.who == e.who and x.t > e.since + BACKLOG_S and MESSAGE.match(x.text)]
+        yield not late, e, "showed", len(late), "late, until", *(f"{x.t - e.since:.0f} s" for x in late[-1:])
 
 
 @rule("R89 chat-not-intact")

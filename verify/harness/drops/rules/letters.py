@@ -9,7 +9,7 @@ from drops.record import DropsRecord, rule
 from router.record import OUTCOME_S, RECOVER_S
 from router.rules import mailboxes
 
-DAY_S = 86_400
+DAY_S, BACKLOG_S = 86_400, 128
 rule("R24 repeat-unmarked")(mailboxes.repeats_are_marked)
 
 
@@ -17,6 +17,12 @@ rule("R24 repeat-unmarked")(mailboxes.repeats_are_marked)
 def stored_is_read(h: DropsRecord) -> Cases:
     """Each owner acknowledges all that a last, new machine shows."""
     return ((any(h.acked(s)), s, "shown:", s.msg in h.gots) for s in h.accepted if s.delivered)
+
+
+@rule("R90 backlog-read-slowly")
+def a_backlog_is_read_in_time(h: DropsRecord) -> Cases:
+    for reading, count, took in h.backlogs():
+        yield took <= BACKLOG_S, reading, f"was shown {count} in {took:.0f} s"
 
 
 @rule("R79 wrong-receipt")

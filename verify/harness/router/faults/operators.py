@@ -77,8 +77,8 @@ async def take_mail(router: Router, name: str, expected: int, **place: object) -
         return [code(await conn.ack(e)) for e in shown()]
 
 
-async def issue_token(name: str) -> str:
-    await operate("token", name)
+async def issue_token(name: str, *options: object) -> str:
+    await operate("token", name, *options)
     return str((args.out / f"group/tokens/{name}.token").read_text())
 
 

@@ -10,7 +10,7 @@ from router.record import OUTCOME_S, RouterRecord, everywhere, home, mailbox, ru
 
 FORGETS = "R30 old-disk-forgets"
 rule.facts("R23 acked-mail-on-disk", "R26 full-mailbox", "R27 mailbox-stays-up", "R28 one-reader")
-rule.facts("R29 damage-unnoticed", "R68 revoked-token", "R70 moved-mail")
+rule.facts("R29 damage-unnoticed", "R64 no-room-at-hosts", "R68 revoked-token", "R70 moved-mail")
 
 
 @everywhere("R22 mail-lost", FORGETS)
