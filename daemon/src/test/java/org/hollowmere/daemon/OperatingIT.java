@@ -129,6 +129,7 @@ class OperatingIT {
                 printf 'To: a@example.org\\nFrom: b@example.org\\n' >a.eml
                 tar/hollowmere tip send stick/invitation a.pdf a.eml --testnet 2>&1 | grep 'pages become pictures'""";
         Run.tool("bash", "-c", cleaning, work);
+        Run.tool("bash", "-c", "\"$0\" --describe-module jdk.charsets", work.resolve("tar/runtime/bin/java"));
         Files.copy(
                 NETWORK.testnet().directory().resolve("bootstrap"),
                 deb.resolve("etc/hollowmere/bootstrap"),

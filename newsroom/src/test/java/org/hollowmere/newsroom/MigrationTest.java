@@ -58,6 +58,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Newsrooms that 179b17f6 made carry on. MakeData.java.txt, beside them, says what is in each. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -103,6 +105,43 @@ class MigrationTest {
             newsroom.start(newsroom.admin.addHost());
             newsroom.awaitCaughtUp();
             assertThat(newsroom.itemsAt(3)).hasSameSizeAs(newsroom.itemsAt(2));
+        }
+    }
+
+    /** MakeFormat1.java.txt tells their story: each was left with a reply and a deletion that no host had taken. */
+    @ParameterizedTest
+    @ValueSource(strings = {"7894c4fb", "ecfcc2d8"})
+    void soDoThoseOfTheTwoReleasesBefore(String commit) throws Exception {
+        copy(DATA.resolveSibling(commit));
+        try (FakeNewsroom newsroom = migrate()) {
+            newsroom.startAndImport(2);
+            assertThat(newsroom.publish().holders()).hasSize(2);
+            newsroom.awaitCaughtUp();
+            SourceKeys answered = source(newsroom, "phrase-answered");
+            newsroom.confirm(answered, "third");
+
+            JournalistStore ada = newsroom.unlock(root.resolve("Ada"));
+            assertThat(ada.thread(answered.thread().id().name()).labels().draft())
+                    .isEqualTo("a draft");
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(newsroom.replies(answered)).containsExactly("Ada: a reply", "Ada: kept");
+            assertThat(newsroom.visit(source(newsroom, "phrase-deleted")).read().tipsStored())
+                    .isZero();
+
+            Backup.restore(root.resolve("backup"), root.resolve("restored"));
+            SourceKeys unfetched = source(newsroom, "phrase-unfetched");
+            JournalistStore restored = newsroom.unlock(root.resolve("restored"));
+            for (JournalistStore desk : List.of(ada, newsroom.unlock(root.resolve("Ben")), restored)) {
+                var texts = new ArrayList<>(List.of("first", "a reply", "second", "kept", "third", "nobody has this"));
+                // The backup is from before that deletion.
+                if (desk.equals(restored)) texts.add("junk");
+                assertThat(newsroom.sync(desk)).noneMatch(FakeNewsroom::warnsOfLoss);
+                assertThat(FakeNewsroom.texts(desk)).containsExactlyInAnyOrderElementsOf(texts);
+                assertThat(FakeNewsroom.attachment(desk, answered))
+                        .isEqualTo(InMemory.random("ledger", 1000).bytes());
+                assertThat(FakeNewsroom.attachment(desk, unfetched))
+                        .isEqualTo(InMemory.random("scan", 2000).bytes());
+            }
         }
     }
 
@@ -336,7 +375,11 @@ class MigrationTest {
     }
 
     private void copy(int hosts) throws IOException {
-        Disks.copy(DATA.resolve("hosts-" + hosts), root);
+        copy(DATA.resolve("hosts-" + hosts));
+    }
+
+    private void copy(Path made) throws IOException {
+        Disks.copy(made, root);
         day = Integer.parseInt(Files.readString(root.resolve("day")).strip());
     }
 
@@ -345,7 +388,11 @@ class MigrationTest {
     }
 
     private SourceKeys source(FakeNewsroom newsroom) throws Exception {
-        return Phrase.parse(Files.readString(root.resolve("phrase"))).stretch(newsroom.invitation.newsroom());
+        return source(newsroom, "phrase");
+    }
+
+    private SourceKeys source(FakeNewsroom newsroom, String file) throws Exception {
+        return Phrase.parse(Files.readString(root.resolve(file))).stretch(newsroom.invitation.newsroom());
     }
 
     private void assertThatAdaHasEverything(FakeNewsroom newsroom, int ledgerBytes) throws Exception {

@@ -11,12 +11,15 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.SmallFiles;
 
 /** Contact cards, one to a line. Blank lines, and those that start with #, are skipped. */
 public final class BootstrapFile {
     public static final String HOW_TO_GET_CARDS =
             "Ask someone who runs a router for the line that `hollowmere card` prints, and name a file of such lines"
                     + " with --bootstrap.";
+
+    private static final int MAX_BYTES = 4 << 20;
 
     private BootstrapFile() {}
 
@@ -34,15 +37,16 @@ public final class BootstrapFile {
     public static List<RouterInfo> read(Path file, Crypto crypto) throws Problem {
         List<String> lines;
         try {
-            lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+            var text = new String(SmallFiles.read(file, MAX_BYTES), StandardCharsets.ISO_8859_1);
+            lines = Pasted.unwrapped(text.lines().map(Pasted::line).toList(), RouterInfo.PREFIX);
         } catch (IOException e) {
             throw Problem.cannot("read the bootstrap file " + file, e, HOW_TO_GET_CARDS);
         }
         var cards = new ArrayList<RouterInfo>();
         for (int i = 0; i < lines.size(); i++) {
-            String line = Pasted.printable(lines.get(i));
+            String line = lines.get(i);
             try {
-                if (!line.isEmpty() && !line.startsWith("#")) cards.add(RouterInfo.parse(Pasted.token(line), crypto));
+                if (!line.isEmpty() && !line.startsWith("#")) cards.add(RouterInfo.parse(line, crypto));
             } catch (Malformed e) {
                 throw new Problem(
                         "Line " + (i + 1) + " of the bootstrap file " + file + " is not a contact card: "

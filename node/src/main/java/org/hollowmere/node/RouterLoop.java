@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -40,14 +42,19 @@ public final class RouterLoop implements Executor, Reactor {
     /** About as many packets as the kernel keeps for the socket. */
     private static final int MAX_BATCHES_PER_TURN = 64;
 
-    /** A starved router can need ten seconds for those, and promise 1 leaves its timers only eight. */
-    private static final long MAX_READING_MILLIS = 2_000;
+    /** A starved router can need ten seconds for one batch, and promise 1 leaves its timers only eight. */
+    static final long MAX_READING_MILLIS = 1_000;
 
     /** Serves a channel that is ready. An {@link IOException} closes the channel. */
     @FunctionalInterface
     public interface Handler {
         void onReady(SelectionKey key) throws IOException;
     }
+
+    private record Unread(Endpoint from, byte[] packet) {}
+
+    /** At most one batch, since no other is read until it is empty. */
+    private final Queue<Unread> unread = new ArrayDeque<>();
 
     private final Selector selector = Selector.open();
     private final Timers timers = new Timers(Deadline.monotonicClock());
@@ -57,8 +64,10 @@ public final class RouterLoop implements Executor, Reactor {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Consumer<SelectionKey> serve = this::serve;
     private final Transport.DeferredSink receiveDeferred = this::receiveDeferred;
+    private final PacketSink onPacket = this::onPacket;
     private final Transport transport;
     private final Harness harness;
+    private final long maxReadingMillis;
     private final Router router;
     private final PacketSink incoming;
     private final Destinations destinations;
@@ -69,11 +78,21 @@ public final class RouterLoop implements Executor, Reactor {
     private boolean packetsLeft;
     private boolean deferredLeft;
     private boolean inTurn;
+    private boolean outOfTime;
+    /** A transport may say only once that it has packets. */
+    private boolean readAgain;
+
     private boolean workedSinceFinish;
 
     /** {@code setup} is given the sink through which the router sends packets. */
     public RouterLoop(Transport transport, Harness harness, Function<PacketSink, RouterSetup> setup)
             throws IOException {
+        this(transport, harness, MAX_READING_MILLIS, setup);
+    }
+
+    RouterLoop(Transport transport, Harness harness, long maxReadingMillis, Function<PacketSink, RouterSetup> setup)
+            throws IOException {
+        this.maxReadingMillis = maxReadingMillis;
         this.transport = transport;
         this.harness = harness;
         wallClock = harness.wallClock();
@@ -201,11 +220,12 @@ public final class RouterLoop implements Executor, Reactor {
     }
 
     private long turn(long due) throws IOException {
-        long wait = tasks.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
+        long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
         inTurn = false;
         if (wait > 0) selector.select(serve, wait);
         else selector.selectNow(serve);
         beginTurn();
+        readWhatWasLeft();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
@@ -217,6 +237,7 @@ public final class RouterLoop implements Executor, Reactor {
     private void beginTurn() {
         if (inTurn) return;
         inTurn = true;
+        outOfTime = false;
         turnBeganAt = Deadline.monotonicClock();
         wallClock = harness.wallClock();
         deferredLeft = !transport.drainDeferred(receiveDeferred);
@@ -269,15 +290,37 @@ public final class RouterLoop implements Executor, Reactor {
      * first are old. One that lasts is a flood, and gets one batch a turn, so that timers stay on time.
      */
     private void receive() {
+        if (!unread.isEmpty()) {
+            readAgain = true;
+            return;
+        }
+        readAgain = false;
         try {
             int batches = packetsLeft ? 1 : MAX_BATCHES_PER_TURN;
-            long until = Deadline.monotonicClock() + MAX_READING_MILLIS;
-            do packetsLeft = !transport.drain(incoming);
-            while (packetsLeft && --batches > 0 && Deadline.monotonicClock() < until);
+            do packetsLeft = !transport.drain(onPacket);
+            while (packetsLeft && --batches > 0 && !outOfTime);
             if (packetsLeft) lag.onPacketsLeft();
         } catch (IOException e) {
             LOG.debug("The UDP socket reported an error: {}", e.getMessage());
         }
+    }
+
+    /** Once a turn has grown long, the rest of the batch waits for the next. */
+    private void onPacket(Endpoint from, byte[] packet, int length) {
+        if (outOfTime) {
+            unread.add(new Unread(from, Arrays.copyOf(packet, length)));
+            return;
+        }
+        incoming.send(from, packet, length);
+        outOfTime = Deadline.monotonicClock() - turnBeganAt >= maxReadingMillis;
+    }
+
+    private void readWhatWasLeft() {
+        while (!outOfTime && unread.poll() instanceof Unread(Endpoint from, byte[] packet)) {
+            onPacket(from, packet, packet.length);
+        }
+        if (!unread.isEmpty()) lag.onPacketsLeft();
+        else if (readAgain) receive();
     }
 
     private void work(Runnable action) {

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.core.crypto.Seed;
@@ -48,7 +49,7 @@ class RouterLoopTest {
     void aBugAnywhereEndsTheLoopAndClosesItsChannels(Site site) throws Exception {
         UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         var address = (InetSocketAddress) socket.channel().getLocalAddress();
-        RouterLoop loop = newLoop(socket, address, (_, _, _) -> fail());
+        RouterLoop loop = newLoop(socket, address, Long.MAX_VALUE, (_, _, _) -> fail());
         Pipe local = Pipe.open();
         loop.register(local.source(), SelectionKey.OP_READ, _ -> fail());
         try (var stranger = DatagramChannel.open();
@@ -77,21 +78,50 @@ class RouterLoopTest {
     @Test
     void aBacklogIsReadToItsEndBeforeAnyTimerRuns() throws Exception {
         int backlog = 2 * MmsghdrArray.COUNT + 1;
-        assertThat(readBeforeATimer(backlog, Duration.ZERO)).isEqualTo(backlog);
+        assertThat(readBeforeATimer(backlog, Duration.ZERO, Long.MAX_VALUE)).isEqualTo(backlog);
     }
 
     @Test
     void butNotByARouterSoShortOfCpuThatItsOutcomesWouldBeLate() throws Exception {
-        assertThat(readBeforeATimer(2 * MmsghdrArray.COUNT + 1, Duration.ofSeconds(3)))
-                .isEqualTo(MmsghdrArray.COUNT);
+        assertThat(readBeforeATimer(2 * MmsghdrArray.COUNT + 1, Duration.ofSeconds(3), RouterLoop.MAX_READING_MILLIS))
+                .isOne();
     }
 
-    private static int readBeforeATimer(int backlog, Duration firstPacketTakes) throws Exception {
+    /** With no time at all for reading, each packet ends its turn. */
+    @Test
+    void applicationsAreServedInTheMiddleOfASlowBatchAndNoPacketIsLost() throws Exception {
+        UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        var served = new LinkedBlockingQueue<String>();
+        Pipe local = Pipe.open();
+        var request = new CompletableFuture<SelectionKey>();
+        RouterLoop loop = newLoop(socket, socket.address(), 0, (_, packet, _) -> {
+            served.add("packet " + packet[0]);
+            if (packet[0] == 0) request.join().interestOps(SelectionKey.OP_READ);
+        });
+        request.complete(loop.register(local.source(), 0, key -> {
+            served.add("application");
+            key.interestOps(0);
+        }));
+        try (var stranger = DatagramChannel.open();
+                var application = local.sink()) {
+            application.write(ByteBuffer.allocate(1));
+            for (byte i = 0; i < 3; i++) stranger.send(ByteBuffer.wrap(new byte[] {i}), socket.address());
+            loop.start();
+
+            assertThat(List.of(served.take(), served.take(), served.take(), served.take()))
+                    .containsExactly("packet 0", "application", "packet 1", "packet 2");
+        } finally {
+            loop.stop();
+        }
+    }
+
+    private static int readBeforeATimer(int backlog, Duration firstPacketTakes, long maxReadingMillis)
+            throws Exception {
         UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         var address = (InetSocketAddress) socket.channel().getLocalAddress();
         var read = new AtomicInteger();
         var readBeforeTimer = new CompletableFuture<Integer>();
-        RouterLoop loop = newLoop(socket, address, (_, _, _) -> {
+        RouterLoop loop = newLoop(socket, address, maxReadingMillis, (_, _, _) -> {
             if (read.incrementAndGet() == 1)
                 new CompletableFuture<>()
                         .completeOnTimeout(true, firstPacketTakes.toMillis(), TimeUnit.MILLISECONDS)
@@ -111,8 +141,8 @@ class RouterLoopTest {
         throw new IllegalStateException(BUG);
     }
 
-    private static RouterLoop newLoop(UdpSocket socket, InetSocketAddress address, PacketSink packets)
-            throws IOException {
+    private static RouterLoop newLoop(
+            UdpSocket socket, InetSocketAddress address, long maxReadingMillis, PacketSink packets) throws IOException {
         var config = new RouterConfig(UdpSocket.endpointOf(address), Internet.TESTNET, FloodfillPolicy.NEVER, 8_000, 4);
         var random = new SecureRandom();
         Harness harness = new Harness() {
@@ -124,6 +154,7 @@ class RouterLoopTest {
         return new RouterLoop(
                 socket,
                 harness,
+                maxReadingMillis,
                 network -> new RouterSetup(
                         config,
                         Seed.generate(random),

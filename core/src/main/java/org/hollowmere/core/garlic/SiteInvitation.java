@@ -63,6 +63,13 @@ public record SiteInvitation(Address site, Seed siteSecret, Seed readerSecret, b
         return invitation;
     }
 
+    /** As {@link #parse}, and it must have its site's signature. */
+    public static SiteInvitation parseAuthentic(String text, Crypto crypto) throws Malformed {
+        SiteInvitation invitation = parse(text);
+        if (!invitation.isAuthentic(crypto)) throw new Malformed("its site has not signed it");
+        return invitation;
+    }
+
     public String revealText() {
         WireWriter out = writeFields(new WireWriter()).bytes(signature);
         var checksum = new CRC32C();

@@ -1,5 +1,9 @@
 package org.hollowmere.core.wire;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -8,6 +12,7 @@ import java.util.regex.Pattern;
  */
 public final class Pasted {
     private static final Pattern NOT_PRINTABLE_ASCII = Pattern.compile("[^!-~]+");
+    private static final Pattern BASE32 = Pattern.compile("[A-Za-z2-7]+");
 
     private Pasted() {}
 
@@ -24,5 +29,29 @@ public final class Pasted {
         while (start < end && !Character.isLetterOrDigit(printable.charAt(start))) start++;
         while (start < end && !Character.isLetterOrDigit(printable.charAt(end - 1))) end--;
         return printable.substring(start, end);
+    }
+
+    /** A line of a file of cards: a comment that starts with #, or a {@link #token}. */
+    public static String line(String text) {
+        String printable = printable(text);
+        return printable.startsWith("#") ? printable : token(printable);
+    }
+
+    /**
+     * Mail and chat programs break a card into several lines, and give it a capital. Here each that has this prefix is whole
+     * and in lower case. The lines that were joined to it are left empty, so that later ones keep their numbers.
+     */
+    public static List<String> unwrapped(List<String> lines, String prefix) {
+        var whole = new ArrayList<>(lines);
+        for (int first = 0; first < whole.size(); first++) {
+            if (!whole.get(first).toLowerCase(Locale.ROOT).startsWith(prefix)) continue;
+            int end = first + 1;
+            while (end < whole.size() && BASE32.matcher(whole.get(end)).matches()) end++;
+            List<String> parts = whole.subList(first, end);
+            String card = String.join("", parts).toLowerCase(Locale.ROOT);
+            Collections.fill(parts, "");
+            whole.set(first, card);
+        }
+        return whole;
     }
 }

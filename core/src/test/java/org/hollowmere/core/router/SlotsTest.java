@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several routers serve one address. */
 final class SlotsTest {
@@ -226,6 +227,20 @@ final class SlotsTest {
         serve(3);
         network.run(120_000);
         assertThat(isDuplicated(sole)).isTrue();
+    }
+
+    /** Both claims shared one limit on lookups, so a replica that made the false one first silenced the honest ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aFloodfillCannotHideAThiefByPointingAtAnotherSlot(int thiefsSlot) {
+        App owner = network.relays.get(9).host(keys);
+        var toldLies = (HostedDestination) owner.destination();
+        serve(thiefsSlot);
+        for (long end = network.now() + 120_000; network.now() < end && !isDuplicated(owner); network.run(5)) {
+            if (thiefsSlot == 0) toldLies.onOtherSlots();
+            else toldLies.onSuperseded(owner.leaseSet());
+        }
+        assertThat(isDuplicated(owner)).isTrue();
     }
 
     @Test

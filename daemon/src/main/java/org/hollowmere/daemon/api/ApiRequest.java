@@ -72,9 +72,7 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
 
     private static SiteInvitation parseInvitation(String text) throws Rejection {
         try {
-            SiteInvitation invitation = SiteInvitation.parse(text);
-            if (!invitation.isAuthentic(new SodiumCrypto())) throw new Malformed("its site has not signed it");
-            return invitation;
+            return SiteInvitation.parseAuthentic(text, new SodiumCrypto());
         } catch (Malformed e) {
             throw Rejection.of(Reason.BAD_ADDRESS, "That is not an invitation: " + e.getMessage() + ". Copy it again.");
         }

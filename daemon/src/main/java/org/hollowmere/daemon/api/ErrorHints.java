@@ -8,6 +8,7 @@ import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.node.Destinations;
 import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,18 @@ public final class ErrorHints {
 
     public static boolean hasDuplicate(RouterStatus status) {
         return status.destinations().stream().anyMatch(RouterStatus.OfDestination::duplicated);
+    }
+
+    /** A drop's hosts answer for it, so its owner's router is never the cause. */
+    public static String onSendTo(String recipient, Reason reason) {
+        if (!DropAddress.resembles(recipient)) return on(reason);
+        return switch (reason) {
+            case NOT_FOUND ->
+                "That drop takes no mail: its mailbox was deleted, or its token revoked. Ask its owner where to write.";
+            case MAILBOX_UNAVAILABLE ->
+                "Fewer than two of that drop's hosts answer. Try again later, or ask its owner for a newer address.";
+            default -> on(reason);
+        };
     }
 
     public static String on(Reason reason) {

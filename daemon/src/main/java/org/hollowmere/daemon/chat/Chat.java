@@ -204,9 +204,12 @@ public final class Chat {
                 for (Connection.Arrival arrival : batch) {
                     switch (arrival.event()) {
                         case Event.Message message -> {
-                            if (!strangers.admits(message.from())) continue;
-                            new Receiver(file).receive(message, arrival.replyTo(), arrival.followsGap());
-                            toAcknowledge.put(message.stream(), message.seq());
+                            var receiver = new Receiver(file);
+                            if (strangers.admits(message.from()))
+                                receiver.receive(message, arrival.replyTo(), arrival.followsGap());
+                            else receiver.heedRemovals(message);
+                            if (!strangers.hasDeferred(message.from()))
+                                toAcknowledge.put(message.stream(), message.seq());
                         }
                         case Event.Delivered receipt ->
                             current.onDelivered(receipt.stream(), Objects.requireNonNull(arrival.until()));

@@ -82,10 +82,10 @@ final class Commands {
         if (line.isBlank()) return;
         // A command that is taken for a text goes to the chosen person, and so do the lines that were meant for
         // another.
-        String visible = UNSEEN_START.matcher(line).replaceFirst("").stripTrailing();
+        String visible = visiblePartOf(line);
         boolean isOneLine = !visible.contains("\n");
         String verb = verbOf(visible);
-        boolean isCommand = isOneLine ? line.startsWith("/") || VERBS.contains(verb) : CHOOSING.contains(verb);
+        boolean isCommand = isOneLine ? line.startsWith("/") || VERBS.contains(verb) : choosesInAnyLine(line);
         if (line.startsWith("//")) {
             say(isOneLine || CHOOSING.contains(verbOf(line.substring(1))) ? line.substring(1) : line);
         } else if (!isCommand) {
@@ -95,9 +95,17 @@ final class Commands {
         } else {
             setChosen(null);
             throw new Problem(
-                    "Those lines begin with a command, so nothing was sent.",
-                    "Type the command by itself, or begin a text with two slashes.");
+                    "One of those lines chooses a recipient, so nothing was sent.",
+                    "Type that command by itself. If it is part of the text, give it a second slash.");
         }
+    }
+
+    private static boolean choosesInAnyLine(String pasted) {
+        return pasted.lines().anyMatch(line -> CHOOSING.contains(verbOf(visiblePartOf(line))));
+    }
+
+    private static String visiblePartOf(String line) {
+        return UNSEEN_START.matcher(line).replaceFirst("").stripTrailing();
     }
 
     private static String verbOf(String line) {

@@ -20,10 +20,7 @@ record Receiver(ChatFile file) {
                 && group.isPresent()
                 && !file.book.members(group.get()).isEmpty();
         if ((sender.blocked() || group.filter(Contact::blocked).isPresent()) && !changesOurGroup) return;
-        if (file.history
-                .find(sender.id(), post.id())
-                .filter(History.Message::whole)
-                .isPresent()) return;
+        if (isFiled(sender, post)) return;
 
         if (replyTo != null) file.book.setCard(sender, new Card(replyTo, sender.key()));
         Optional<History.Message> seen = file.history.find(History.SELF, post.seen());
@@ -42,21 +39,53 @@ record Receiver(ChatFile file) {
         if (followsGap) file.history.markGapBefore(sender, post);
     }
 
+    /** For a message that there is no room to file. Whoever it removes from a group must get no more of our words. */
+    void heedRemovals(Event.Message message) throws IOException {
+        Post post = Post.of(message);
+        Optional<Contact> group = file.book.withKey(post.group());
+        Optional<Contact> sender = file.book.withKey(message.from());
+        if (group.isEmpty() || (sender.isPresent() && isFiled(sender.get(), post))) return;
+        Optional<List<String>> staying = membersIn(post, message.from())
+                .map(cards -> cards.stream().map(Card::address).toList());
+        for (Contact member : file.book.members(group.get())) {
+            boolean leaves = post.kind() == Post.Kind.LEAVE && member.key().equals(message.from());
+            if (leaves || (staying.isPresent() && !staying.get().contains(member.key())))
+                file.book.removeMember(group.get(), member);
+        }
+    }
+
+    private boolean isFiled(Contact sender, Post post) throws IOException {
+        return file.history
+                .find(sender.id(), post.id())
+                .filter(History.Message::whole)
+                .isPresent();
+    }
+
     /** Only a group's founder may say who is in it. */
+    private static Optional<List<Card>> membersIn(Post post, String sender) {
+        if (post.kind() != Post.Kind.MEMBERS || !Contact.isFounder(sender, post.group())) return Optional.empty();
+        try {
+            return Optional.of(Post.readCards(post.data()));
+        } catch (Malformed _) {
+            return Optional.empty();
+        }
+    }
+
+    /** A stranger who guessed a group's name would get what is meant for that group. */
+    private static String localName(String wanted, Contact founder) {
+        return AddressBook.isUnnamed(founder) ? "#" + founder.name() + "." + wanted.substring(1) : wanted;
+    }
+
     private void setMembers(Contact founder, Post post, Optional<Contact> known) throws IOException {
         String name = AddressBook.normalise(post.text());
-        if (!Contact.isFounder(founder.key(), post.group()) || !AddressBook.isValid(name, true)) return;
-        List<Card> cards;
-        try {
-            cards = new ArrayList<>(Post.readCards(post.data()));
-        } catch (Malformed _) {
-            return;
-        }
+        Optional<List<Card>> listed = membersIn(post, founder.key());
+        if (listed.isEmpty() || !AddressBook.isValid(name, true)) return;
+        var cards = new ArrayList<>(listed.get());
         String self = file.book.ownCard().orElseThrow().address();
         boolean listsUs = cards.removeIf(card -> card.address().equals(self));
         if (!listsUs && known.isEmpty()) return;
 
-        Contact group = known.isPresent() ? known.get() : file.book.addGroup(post.group(), name);
+        Contact group = known.isPresent() ? known.get() : file.book.addGroup(post.group(), localName(name, founder));
         var members = new ArrayList<Contact>();
         for (Card card : listsUs ? cards : List.<Card>of()) {
             Contact member = file.book.meet(card.address());

@@ -36,13 +36,19 @@ final class StrangerQuota {
         isFull = null;
     }
 
+    /** What it does not admit is deferred, unless its sender is blocked. */
     boolean admits(String sender) throws IOException {
-        if (book.withKey(sender).filter(Contact::blocked).isPresent()) return true; // It is discarded.
+        boolean isBlocked = book.withKey(sender).filter(Contact::blocked).isPresent();
+        if (isBlocked) deferred.remove(sender);
         if (deferred.contains(sender)) return false;
         if (!book.isUnsolicited(sender)) return true;
         if (isFull == null) isFull = book.unsolicitedBytes() >= MAX_BYTES;
-        if (isFull) deferred.add(sender);
+        if (isFull && !isBlocked) deferred.add(sender);
         return !isFull;
+    }
+
+    boolean hasDeferred(String sender) {
+        return deferred.contains(sender);
     }
 
     boolean hasDeferred() {

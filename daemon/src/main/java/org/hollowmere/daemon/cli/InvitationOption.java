@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.problem.Problem;
@@ -24,8 +25,8 @@ final class InvitationOption {
     Optional<SiteInvitation> read() throws Problem {
         if (file == null) return Optional.empty();
         try (InputStream in = Files.newInputStream(file)) {
-            return Optional.of(SiteInvitation.parse(
-                    new String(in.readNBytes(SiteInvitation.MAX_TEXT + 1), StandardCharsets.ISO_8859_1)));
+            var text = new String(in.readNBytes(SiteInvitation.MAX_TEXT + 1), StandardCharsets.ISO_8859_1);
+            return Optional.of(SiteInvitation.parseAuthentic(text, new SodiumCrypto()));
         } catch (IOException e) {
             throw Problem.cannot("read the invitation's file", e, "Save the invitation in a file, and name that.");
         } catch (Malformed e) {

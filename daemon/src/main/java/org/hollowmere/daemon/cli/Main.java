@@ -3,6 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
@@ -73,7 +74,18 @@ public final class Main {
             report(e, command);
             return ExitCode.USAGE;
         }
-        return command.execute(arguments);
+        return command.execute(withDefaultSubcommand(arguments));
+    }
+
+    /** With no subcommand, {@code tip} and {@code desk} stand for their {@code open}, and take its options. */
+    static String[] withDefaultSubcommand(String... arguments) {
+        if (arguments.length == 0 || !Set.of("tip", "desk").contains(arguments[0])) return arguments;
+        if (arguments.length > 1
+                && (!arguments[1].startsWith("--")
+                        || Set.of("--help", "--version").contains(arguments[1]))) return arguments;
+        var longer = new ArrayList<>(List.of(arguments));
+        longer.add(1, "open");
+        return longer.toArray(String[]::new);
     }
 
     private static void checkNeedsNoDaemon(String command) throws Problem {

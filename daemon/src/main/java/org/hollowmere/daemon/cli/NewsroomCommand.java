@@ -51,7 +51,8 @@ final class NewsroomCommand {
                             names = "--hosts",
                             paramLabel = "N",
                             defaultValue = "" + Administration.DEFAULT_HOSTS,
-                            description = "How many hosts (default: ${DEFAULT-VALUE}). With 2, both must be up.")
+                            description =
+                                    "How many hosts (default: ${DEFAULT-VALUE}). With 2, replies and confirmed tips need both.")
                     int hosts,
             @Option(
                             names = "--retention-days",
@@ -185,8 +186,12 @@ final class NewsroomCommand {
                     @Nullable
                     Path routers)
             throws Problem {
+        List<String> cards = routers == null ? List.of() : BootstrapOptions.cardsFrom(routers);
+        if (routers != null && cards.isEmpty())
+            throw new Problem(
+                    "There is no contact card in " + routers + ".", "Put three or more in it, or leave out --routers.");
         change(admin -> {
-            Invitation invitation = admin.invite(routers == null ? List.of() : BootstrapOptions.cardsFrom(routers));
+            Invitation invitation = admin.invite(cards);
             System.out.println(invitation.link());
             System.err.println("It works once roster " + invitation.roster() + " has been published.");
         });
@@ -344,7 +349,7 @@ final class NewsroomCommand {
             System.out.println("  journalist   " + JournalistNames.of(journalist, terms.journalists()));
         if (file.seatings().size() < Seating.SEATS) {
             System.out.println(
-                    "\nWith two hosts, nobody can write or read while either is down. Add a third, with `hollowmere newsroom add-host`.");
+                    "\nWith two hosts, replies must wait while either is down, and a tip then has one copy. Add a third, with `hollowmere newsroom add-host`.");
         }
     }
 }

@@ -133,14 +133,14 @@ final class SendCommand extends ClientCommand {
         }
     }
 
-    private static String hintOn(Event.Failed failed, Client router) {
+    private String hintOn(Event.Failed failed, Client router) {
         try {
             Fields status = router.status();
             if (!status.flag("ready")) return status.texts("warnings").getFirst();
         } catch (IOException _) {
             return CHECK_ROUTER; // The outcome is known, and must still be reported.
         }
-        return ErrorHints.on(Reason.valueOf(failed.reason().toUpperCase(Locale.ROOT)));
+        return ErrorHints.onSendTo(to, Reason.valueOf(failed.reason().toUpperCase(Locale.ROOT)));
     }
 
     /** Even without its reply to {@code send}, the router may have sent the message. */

@@ -10,6 +10,7 @@ import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Target;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -71,7 +72,14 @@ final class ServeCommand extends ClientCommand {
         String address = Client.await(router.request("serve", fields.toArray())).text("address");
         output.show(Json.object("ok", true, "address", address), address);
         output.progress("Serving. A visitor whose router has --socks 7480 can run:");
-        output.progress("  curl --socks5-hostname 127.0.0.1:7480 http://" + address + "/");
+        output.progress("  " + howToVisit(address, Service.parse(name, target), data.directory()));
         while (true) router.next(); // Ends when the router does.
+    }
+
+    static String howToVisit(String address, Service service, DataDirectory directory) throws Problem {
+        String link = "http://" + address + (service.port() == Service.ANY_PORT ? "" : ":" + service.port()) + "/";
+        return directory.readers(service.name()).read().isPresent()
+                ? "hollowmere browse --invitation FILE " + link
+                : "curl --socks5-hostname 127.0.0.1:7480 " + link;
     }
 }

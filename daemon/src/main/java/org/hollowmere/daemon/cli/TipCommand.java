@@ -45,13 +45,8 @@ import picocli.CommandLine.Parameters;
             "Write to a newsroom, and read its replies. Nothing needs to be running, and nothing is written to disk."
         },
         subcommands = {TipCommand.Open.class, TipCommand.Send.class, TipCommand.Replies.class})
-final class TipCommand implements Callable<Integer> {
+final class TipCommand {
     private static final String PHRASE = "HOLLOWMERE_PHRASE";
-
-    @Override
-    public Integer call() throws Problem, InterruptedException {
-        return new Open().call();
-    }
 
     @Command(name = "open", description = "Write and read replies in a browser. `hollowmere tip` alone does this.")
     static final class Open implements Callable<Integer> {

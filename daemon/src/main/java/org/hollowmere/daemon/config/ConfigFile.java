@@ -4,21 +4,26 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.SmallFiles;
 
 /** A TOML file of settings. A class of its own, so that a router without one never loads the parser. */
 public final class ConfigFile {
+    private static final int MAX_BYTES = 1 << 20;
+
     private ConfigFile() {}
 
     /** The values are strings, numbers, booleans, lists and maps. */
     public static Map<String, Object> read(Path file) throws Problem {
         String text = "";
         try {
-            text = Files.readString(file).replaceFirst("^\\uFEFF", "");
+            var bytes = ByteBuffer.wrap(SmallFiles.read(file, MAX_BYTES));
+            text = StandardCharsets.UTF_8.newDecoder().decode(bytes).toString().replaceFirst("^\\uFEFF", "");
             return new TomlMapper().readValue(text, new TypeReference<>() {});
         } catch (JacksonException e) {
             int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();

@@ -12,7 +12,7 @@ import org.hollowmere.node.store.DataDirectory;
  * @param slot this router's, among those that serve the address
  */
 public record Service(String name, int port, Target target, Slot slot) {
-    static final int ANY_PORT = 0;
+    public static final int ANY_PORT = 0;
     private static final int MAX_PORT = 65_535;
 
     /** From {@code NAME} or {@code NAME:PORT}, and a {@link Target}. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -102,7 +103,8 @@ final class SocksHandshake implements LocalSocket.Handler {
         in.skip(in.u8());
         var password = new String(in.bytes(in.u8()), StandardCharsets.US_ASCII);
         try {
-            if (SiteInvitation.isMeant(password)) invitation = SiteInvitation.parse(password);
+            if (SiteInvitation.isMeant(password))
+                invitation = SiteInvitation.parseAuthentic(password, new SodiumCrypto());
         } catch (Malformed _) {
             socket.closeWith(new byte[] {LOGIN_VERSION, 1});
             return;

@@ -183,6 +183,20 @@ class ChatTest {
         assertThatThrownBy(() -> ada.types("/to #desk", "Anyone?")).hasMessageContaining("Nobody is in #desk");
     }
 
+    /** The stranger's group took the name, and got what Ben meant for Ada's. */
+    @Test
+    void aStrangerCannotTakeAGroupsName() throws Exception {
+        cem.adds(ben);
+        cem.types("/group #desk ben");
+        ada.types("/group #desk ben");
+        assertThat(ben.awaits(2)).contains("stranger-2 to #stranger-2.desk,", "ada to #desk,");
+
+        ben.types("/to #desk", "For Ada", "/rename #stranger-2.desk #cems", "/to #cems", "For Cem", "And more");
+
+        assertThat(drops.waitingAt(ada.card())).hasSize(1);
+        assertThat(drops.waitingAt(cem.card())).hasSize(2);
+    }
+
     @Test
     void anOutsiderWhoKnowsAGroupsKeyCanNeitherJoinItNorWriteInIt() throws Exception {
         ada.types("/group #desk ben");
@@ -321,6 +335,15 @@ class ChatTest {
         assertThat(drops.waitingAt(cem.card())).hasSize(4);
     }
 
+    /** Only a paste's first line was looked at, so Ben got Cem's name and the secret. */
+    @Test
+    void aPasteThatChoosesInALaterLineIsNotSentToTheLastChoice() {
+        for (String pasted : List.of("/rename cem source\n/to source\nA secret", "Bye\r\n /to cem\r\nA secret"))
+            assertThatThrownBy(() -> ada.types("/to ben", pasted)).hasMessageContaining("nothing was sent");
+
+        assertThat(drops.waitingAt(ben.card())).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"#desk", "ada"})
     void aBlockDoesNotKeepARemovedMemberAmongTheRecipients(String blocked) throws Exception {
@@ -361,11 +384,7 @@ class ChatTest {
 
     @Test
     void strangersCannotFillTheDiskAndTheirMailWaitsForRoom() throws Exception {
-        try (var file = ChatFile.open(new Chat.Account(ben.data(), "chat", null).file(), InstantSource.system())) {
-            file.database.update(
-                    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) INSERT INTO contact (key) SELECT i FROM n",
-                    (StrangerQuota.MAX_BYTES - Post.PART_BYTES) / AddressBook.ROW_BYTES);
-        }
+        fillBensQuotaBut(Post.PART_BYTES);
         drops.inject(ben.card(), "x", new byte[Post.PART_BYTES]);
         String stranger = ben.awaits(1).replaceFirst(".*(stranger-\\d+).*", "$1");
         cem.adds(ben);
@@ -377,6 +396,60 @@ class ChatTest {
         drops.inject(ben.card(), "x", "The last".getBytes(UTF_8));
         ben.typesUntil("The last");
         assertThat(ben.types("/add cem " + cem.card(), "/history")).containsOnlyOnce("cem: It waits");
+    }
+
+    /** Its mail was let past the quota to be discarded, but its lists of members are kept. */
+    @Test
+    void norCanAGroupsFounderByBeingBlocked() throws Exception {
+        cem.adds(ben);
+        cem.types("/group #junk ben");
+        ben.awaits(1);
+        ben.types("/block stranger-2");
+        fillBensQuotaBut(0);
+        cem.types("/group #junk ben ada");
+        ada.types("/to ben", "It passes");
+
+        assertThat(ben.typesUntil("It passes")).doesNotContain("members are now", "waits at your hosts");
+    }
+
+    /** The removal waited at the hosts with the founder's other mail, and the removed member could bring that about. */
+    @Test
+    void aFullQuotaDoesNotKeepARemovedMemberAmongTheRecipients() throws Exception {
+        cem.adds(ben);
+        cem.types("/group #desk ben ada");
+        ben.awaits(1);
+        fillBensQuotaBut(0);
+        cem.types("/group #desk ben");
+        ada.awaits(2);
+        ben.typesUntil("waits at your hosts");
+
+        ben.types("/to #stranger-2.desk", "Not for Ada");
+
+        assertThat(drops.waitingAt(ada.card())).isEmpty();
+        assertThat(drops.waitingAt(cem.card())).hasSize(1);
+    }
+
+    /** The older list came again and removed Ada. The newer was then skipped as a repeat, so she never came back. */
+    @Test
+    void norDoesItLetARepeatedListRemoveAMemberWhoJoinedLater() throws Exception {
+        cem.adds(ben);
+        cem.types("/group #desk ben", "/group #desk ben ada");
+        drops.losesAcks = true;
+        ben.awaits(2);
+        drops.losesAcks = false;
+        fillBensQuotaBut(0);
+        ben.typesUntil("waits at your hosts");
+
+        ben.types("/to #stranger-2.desk", "For both");
+        assertThat(drops.waitingAt(ada.card())).hasSize(2);
+    }
+
+    private void fillBensQuotaBut(int bytes) throws Exception {
+        try (var file = ChatFile.open(new Chat.Account(ben.data(), "chat", null).file(), InstantSource.system())) {
+            file.database.update(
+                    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) INSERT INTO contact (key) SELECT i FROM n",
+                    (StrangerQuota.MAX_BYTES - bytes) / AddressBook.ROW_BYTES);
+        }
     }
 
     private Person person(String name) throws Exception {

@@ -63,9 +63,7 @@ class PastedInputTest {
     @MethodSource("changes")
     void whatIsPastedMeansTheSame(UnaryOperator<String> change) throws Exception {
         var invitation = new Invitation(new NewsroomId(address.reveal()), List.of(address), List.of());
-        String card = RouterInfo.introduction(
-                        keys, UdpSocket.endpointOf(Converters.socketAddress("192.0.2.7:7470")), crypto)
-                .revealText();
+        String card = cardAt("192.0.2.7:7470");
         String phrase = Phrase.generate(random).revealText();
 
         assertThat(Converters.address(change.apply(address.revealText()))).isEqualTo(address);
@@ -80,6 +78,31 @@ class PastedInputTest {
                     .map(RouterInfo::revealText)
                     .containsExactly(card);
         }
+    }
+
+    @Test
+    void contactCardsMayHaveComeByMail() throws Exception {
+        List<String> cards = List.of(cardAt("192.0.2.7:7470"), cardAt("192.0.2.8:7470"));
+        String mailed =
+                "H" + String.join("\r\n", cards).replaceAll(".{72}", "$0\r\n> ").substring(1);
+
+        Files.writeString(file, mailed);
+        assertThat(BootstrapFile.read(file, crypto)).map(RouterInfo::revealText).isEqualTo(cards);
+
+        Files.writeString(file, mailed + "\r\n\r\nGreetings");
+        assertThatThrownBy(() -> BootstrapFile.read(file, crypto)).hasMessageContaining("Line 8 ");
+    }
+
+    @Test
+    void anEmptyListOfRoutersReplacesNoInvitation(@TempDir Path stick) throws Exception {
+        assertThat(Main.run("newsroom", "init", "The Courier", "--dir=" + stick))
+                .isZero();
+        Files.writeString(stick.resolve("invitation"), "the earlier one");
+        Files.writeString(file, "");
+
+        assertThat(Main.run("newsroom", "invite", "--routers=" + file, "--dir=" + stick))
+                .isNotZero();
+        assertThat(stick.resolve("invitation")).hasContent("the earlier one");
     }
 
     @Test
@@ -110,6 +133,11 @@ class PastedInputTest {
         for (String outside : List.of("example.org", "file:///etc/passwd", "http://a.hollow@example.org/")) {
             assertThatThrownBy(() -> BrowseCommand.urlOf(outside)).hasMessageContaining("not an address");
         }
+    }
+
+    private String cardAt(String endpoint) {
+        return RouterInfo.introduction(keys, UdpSocket.endpointOf(Converters.socketAddress(endpoint)), crypto)
+                .revealText();
     }
 
     private Settings settings(String text, Charset encoding, String... options) throws Exception {

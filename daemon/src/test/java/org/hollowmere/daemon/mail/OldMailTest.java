@@ -55,7 +55,7 @@ class OldMailTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"179b17f6", "cc99feb"})
+    @ValueSource(strings = {"179b17f6", "ecfcc2d8", "7894c4fb", "557cbaf4", "15ca741", "cc99feb"})
     void keepsItsMailWithItsLabelsAndNumbers(String release) throws Exception {
         copy(release, data.root());
 
@@ -69,7 +69,9 @@ class OldMailTest {
                     .map(StoredMessage::stream)
                     .allMatch(StreamLabels::isRouters)
                     .containsOnly(shown.getFirst().stream());
-            assertThat(shown.getLast().label()).isEqualTo(release.equals("cc99feb") ? "7" : 7L);
+            boolean storedLabelsAsText =
+                    List.of("cc99feb", "15ca741", "557cbaf4").contains(release);
+            assertThat(shown.getLast().label()).isEqualTo(storedLabelsAsText ? "7" : 7L);
             assertThat(store.readersLabels(9)).containsExactlyInAnyOrder("question", "7");
         }
         try (var left = Files.list(file.resolveSibling(""))) {
@@ -79,7 +81,7 @@ class OldMailTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"179b17f6", "cc99feb"})
+    @ValueSource(strings = {"179b17f6", "ecfcc2d8", "7894c4fb", "557cbaf4", "15ca741", "cc99feb"})
     void aKeyThatAnEarlierVersionStoredCountsAndExpires(String release) throws Exception {
         copy(release, data.root());
 

@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.bytes.Bench;
@@ -59,6 +62,20 @@ class SocksProxyTest {
         }
         assertThat(client.read(4)).isEqualTo("\5\2\1\0");
         assertThat(code(client)).isEqualTo(SocksReply.SUCCEEDED);
+    }
+
+    /** It was ignored, and its site then seemed to be offline. */
+    @Test
+    void anInvitationThatItsSiteHasNotSignedFailsTheLogin() throws IOException {
+        Seed keys = bench.byteDestinations.newKeys();
+        var signed = SiteInvitation.sign(new SodiumCrypto(), keys, keys, keys);
+        var forged = new SiteInvitation(signed.site(), keys, keys);
+        String login = "\5\1\2" + "\1\2me\377";
+
+        assertThat(bench.connect(port).write(login + signed.revealText()).read(4))
+                .isEqualTo("\5\2\1\0");
+        assertThat(bench.connect(port).write(login + forged.revealText()).read(4))
+                .isEqualTo("\5\2\1\1");
     }
 
     @Test

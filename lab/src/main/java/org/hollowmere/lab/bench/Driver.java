@@ -26,6 +26,11 @@ final class Driver implements FaultScheduler.Stage {
 
     private static final long INSPECT_OVER_MILLIS = 20_000;
 
+    /** Floodfills that start together form many small networks, and have work enough in merging them. */
+    private static final long SETTLING_MILLIS_PER_FLOODFILL = 20;
+
+    private static final long LONGEST_RETURN_MILLIS = 120_000;
+
     private final HostContext hostContext;
     private final Share share;
     private final Plan plan;
@@ -53,10 +58,17 @@ final class Driver implements FaultScheduler.Stage {
     /** The first routers start one by one, floodfills first: a JVM's first second costs as much as its next minute. */
     void begin() {
         long first = -plan.trafficStart() - share.rampMillis();
+        int routers = plan.scenario().routers();
+        long floodfills = plan.routers().stream()
+                .limit(routers)
+                .filter(PlannedRouter::floodfill)
+                .count();
+        long pause = Math.min(SETTLING_MILLIS_PER_FLOODFILL * floodfills, share.rampMillis() / 4);
         for (RouterSlot slot : slots.values()) {
             int router = slot.planned().index();
-            if (router >= plan.scenario().routers()) slot.switchOn(false);
-            else at(first + share.rampMillis() * router / plan.scenario().routers(), slot::startEarly);
+            long from = slot.planned().floodfill() ? first : first + pause;
+            if (router >= routers) slot.switchOn(false);
+            else at(from + (share.rampMillis() - pause) * router / routers, slot::startEarly);
         }
     }
 
@@ -75,7 +87,7 @@ final class Driver implements FaultScheduler.Stage {
                 .toList();
         for (int i = 0; i < returning.size(); i++) {
             RouterSlot slot = returning.get(i);
-            long t = timers.now() + share.rampMillis() * i / returning.size();
+            long t = timers.now() + Math.min(share.rampMillis(), LONGEST_RETURN_MILLIS) * i / returning.size();
             at(t, () -> slot.switchOn(true));
             // No other machine knows of this restart, so the probes come from a router that came back earlier.
             int place = probers.indexOf(slot);

@@ -16,15 +16,18 @@ import org.hollowmere.node.problem.Problem;
 /**
  * The machines of a benchmark, and the assignment of routers to them. Every machine derives the same assignment from
  * the hosts file. Each line has a name or an IPv4 address, and optionally a region, whose routers then run only on such
- * machines.
+ * machines. They are shared out in proportion to the speeds that may follow.
  */
 final class Hosts {
     private static final int FIRST_PORT = 10_000;
     private static final int PORT_LIMIT = 16_384;
-    private static final String FORM = "Give one host to a line: a name or an IPv4 address, then perhaps a region.";
+    private static final String FORM =
+            "Give one host to a line: a name or an IPv4 address, then perhaps a region, and then its speed from 1 to 999.";
+    private static final int USUAL_SPEED = 100;
 
     private final List<String> names = new ArrayList<>();
     private final List<String> regions = new ArrayList<>();
+    private final List<Integer> speeds = new ArrayList<>();
     private final int[] hostOf;
     private final int[] portOf;
 
@@ -33,11 +36,15 @@ final class Hosts {
                 .map(Scenario.Region::name)
                 .toList();
         for (String[] words : words(lines)) {
-            if (words.length > 2 || (words.length == 2 && !known.contains(words[1]))) {
+            if (words.length > 1 && !known.contains(words[1])) {
                 throw new Problem("Host " + words[0] + " must have one of the regions " + known + ", or none.", FORM);
             }
+            if (words.length > 3 || (words.length == 3 && !words[2].matches("[1-9][0-9]{0,2}"))) {
+                throw new Problem("Only a speed may follow the region of host " + words[0] + ".", FORM);
+            }
+            speeds.add(words.length == 3 ? Integer.parseInt(words[2]) : USUAL_SPEED);
             names.add(words[0]);
-            regions.add(words.length == 2 ? words[1] : "");
+            regions.add(words.length > 1 ? words[1] : "");
         }
         hostOf = new int[plan.routers().size()];
         portOf = new int[hostOf.length];
@@ -93,7 +100,8 @@ final class Hosts {
         String wanted = regions.contains(region) ? region : "";
         int best = -1;
         for (int host = 0; host < load.length; host++) {
-            if (regions.get(host).equals(wanted) && (best < 0 || load[host] < load[best])) best = host;
+            if (regions.get(host).equals(wanted)
+                    && (best < 0 || load[host] * speeds.get(best) < load[best] * speeds.get(host))) best = host;
         }
         if (best < 0) throw new Problem("No host can take the routers of " + region + ".", FORM);
         return best;

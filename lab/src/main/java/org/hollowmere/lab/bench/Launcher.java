@@ -75,6 +75,8 @@ final class Launcher {
     /** The program is given the arguments of {@link RouterProcess}, and its output goes to the log in {@code home}. */
     Process start(List<String> options, Class<?> main, int router, Path home, Path out) throws IOException {
         var command = new ArrayList<String>();
+        // On full cores an equal share is less than a floodfill needs, and all others wait for the floodfills.
+        if (share.hosts().count() > 1 && !share.plan().routers().get(router).floodfill()) command.add("nice");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + root().resolve("daemon/jvm/router.options"));
         command.add("@" + root().resolve("daemon/jvm/cache.options"));

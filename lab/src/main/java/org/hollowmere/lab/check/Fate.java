@@ -26,6 +26,9 @@ public final class Fate {
     long position;
     long ackedAt = NEVER;
 
+    @Nullable
+    Integer slotReached;
+
     int outcomes;
     long deliveredAt = NEVER;
     long failedAt = NEVER;

@@ -97,7 +97,7 @@ public final class Timeline {
 
     /**
      * {@link #excuses} for the receiving end. An address with slots is excused only if all of them have lately had trouble, or if the message's
-     * stream may have been open on one when its trouble began.
+     * stream may have been open on one when its recent trouble began.
      */
     public boolean excusesTarget(Transcript conversation, Fate fate) {
         List<Integer> routers = hostsOfAddress(conversation.target());
@@ -106,7 +106,12 @@ public final class Timeline {
         if (routers.stream().allMatch(router -> any(router, t - EXCUSED_BEFORE_MS, t, _ -> true))) return true;
         long openedAt = conversation.streamOpenedAt(fate);
         long until = Math.min(fate.deliveredAt, t + FAILOVER_MS);
-        return routers.stream().anyMatch(router -> any(router, openedAt, until, spell -> spell.from >= openedAt));
+        List<Integer> possible = conversation
+                .slotReachedBy(fate)
+                .map(slot -> List.of(hosts[slot]))
+                .orElse(routers);
+        return possible.stream()
+                .anyMatch(router -> any(router, t - EXCUSED_BEFORE_MS, until, spell -> spell.from >= openedAt));
     }
 
     /** The rule of scenarios/FORMAT.md, for one end of a message that was scheduled at {@code t}. */

@@ -2,6 +2,7 @@ package org.hollowmere.lab.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.hollowmere.core.stream.Outcome;
@@ -22,6 +23,7 @@ public record Transcript(int number, int sender, int target, List<Fate> messages
     private static final int HANDED_SEQ = Kind.HANDED.column("seq");
     private static final int POSITION = Kind.HANDED.column("position");
     private static final int ACKED = Kind.HANDED.column("acked");
+    private static final int SLOT = Kind.SLOT_REACHED.column("destination");
     private static final int REJECTION = Kind.REJECTED.column("reason");
     private static final int OUTCOME = Kind.FAILED.column("outcome");
     private static final int REASON = Kind.FAILED.column("reason");
@@ -33,6 +35,8 @@ public record Transcript(int number, int sender, int target, List<Fate> messages
                     new Transcript(all.who(row), all.getInt(row, SENDER), all.getInt(row, TARGET), new ArrayList<>());
             conversation.readRequests(part);
             conversation.readHandovers(part.of(Kind.HANDED));
+            Table slots = part.of(Kind.SLOT_REACHED);
+            conversation.read(slots, (fate, at) -> fate.slotReached = slots.getInt(at, SLOT));
             conversation.readAcks(part.of(Kind.ACKED));
             conversation.readOutcomes(part.of(Kind.DELIVERED), part.of(Kind.FAILED));
             action.accept(conversation);
@@ -45,10 +49,19 @@ public record Transcript(int number, int sender, int target, List<Fate> messages
 
     /** When the stream was opened that took this message, or on which it waited in vain. */
     long streamOpenedAt(Fate fate) {
+        return openerOf(fate).scheduledAt;
+    }
+
+    /** The destination that took this message's stream, if the target has slots and one did. */
+    Optional<Integer> slotReachedBy(Fate fate) {
+        return Optional.ofNullable(openerOf(fate).slotReached);
+    }
+
+    private Fate openerOf(Fate fate) {
         for (Fate earlier : messages.subList(0, fate.number + 1).reversed()) {
-            if (earlier.wasAccepted() && earlier.seq == 0) return earlier.scheduledAt;
+            if (earlier.wasAccepted() && earlier.seq == 0) return earlier;
         }
-        return fate.scheduledAt;
+        return fate;
     }
 
     private void readRequests(Events part) {

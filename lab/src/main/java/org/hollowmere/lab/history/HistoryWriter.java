@@ -133,6 +133,11 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.HANDED, conversation, t, message, seq, position, bit(acked));
     }
 
+    /** The first message of a stream to an address with slots was handed over at that one. */
+    public void slotReached(long t, int conversation, int message, int destination) {
+        add(Kind.SLOT_REACHED, conversation, t, message, destination);
+    }
+
     /** The receiving application acknowledged a message later, and with it all before it on its stream. */
     public void acked(long t, int conversation, int message) {
         add(Kind.ACKED, conversation, t, message);

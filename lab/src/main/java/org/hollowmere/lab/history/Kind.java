@@ -98,7 +98,8 @@ public enum Kind {
 
     CALL_BEGAN(Subject.DESTINATION, flag("first")),
     MAIL_FETCHED(Subject.DESTINATION),
-    SLOT(Subject.DESTINATION, number("first"));
+    SLOT(Subject.DESTINATION, number("first")),
+    SLOT_REACHED(Subject.CONVERSATION, number("message"), number("destination"));
 
     /** The columns that every row starts with. */
     public static final int WHO = 0;

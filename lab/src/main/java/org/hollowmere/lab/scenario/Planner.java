@@ -126,7 +126,7 @@ final class Planner {
         Line line = inherited != null
                 ? inherited
                 : network.lines().get(introducer || hot ? 0 : SeededRandom.byShare(network.lines(), random));
-        long at = isOneOfManyDevices(line) ? earliest + devicesDelay(index) : earliest;
+        long at = line.sleeps() ? earliest + sleepersDelay(index) : earliest;
         double density = line.destinations().orElse(scenario.destinationsPerRouter());
         int hosted = Math.max(hot ? 1 : 0, (int) ((index + 1) * density) - (int) (index * density));
         routers.add(new PlannedRouter(
@@ -144,16 +144,8 @@ final class Planner {
         schedule(at, () -> apply(new Fault(at, index, Fault.NO_EVENT, new Change.Join())));
     }
 
-    private boolean isOneOfManyDevices(Line line) {
-        return (line.sleeps() || line.role() == Line.Role.CLIENT)
-                && scenario.network().lines().stream().anyMatch(Line::sleeps);
-    }
-
-    /**
-     * The first ones start across the middle half of the warm-up. In a network's first seconds only floodfills are listed,
-     * and thousands of devices would keep those few as their guards.
-     */
-    private long devicesDelay(int index) {
+    /** Devices that sleep far outnumber the others, so the first ones start across the middle half of the warm-up. */
+    private long sleepersDelay(int index) {
         long quarter = index < scenario.routers() ? scenario.warmupMillis() / 4 : 0;
         return quarter + seededRandom.stream("sleeper", index).nextLong(2 * quarter + 1);
     }

@@ -224,6 +224,8 @@ final class Application {
                 int index = Payloads.indexOf(bytes);
                 boolean prompt = behaviour == AppBehaviour.PROMPT;
                 shardContext.history.handed(clock.forHistory(), conversation, index, seq, position, prompt);
+                if (position == 0 && world.plan().slotOf(number).shared())
+                    shardContext.history.slotReached(clock.forHistory(), conversation, index, number);
                 respond(stream, () -> {
                     if (!prompt) shardContext.history.acked(clock.forHistory(), conversation, index);
                     stream.ack(seq);

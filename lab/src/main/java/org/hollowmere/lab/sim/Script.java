@@ -27,9 +27,12 @@ public interface Script {
     default void play(Plan plan, Path out) throws IOException, InterruptedException {
         var watcher = new Simulation.Watcher() {
             private boolean over;
+            // A script may keep its Routers, whose tasks must not then be due in the past.
+            private long now;
 
             @Override
-            public void onProgress(Simulation simulation, long now) {
+            public void onProgress(Simulation simulation, long time) {
+                now = time;
                 over = now >= plan.trafficStart()
                         && !advance(now, (router, task) -> simulation.execute(router.index(), now, task));
             }

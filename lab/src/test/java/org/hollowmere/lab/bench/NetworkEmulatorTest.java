@@ -155,6 +155,17 @@ class NetworkEmulatorTest {
         assertThatThrownBy(() -> new Hosts(List.of("a asia"), plan)).isInstanceOf(Problem.class);
     }
 
+    @Test
+    void aSlowerHostGetsFewerRouters() throws Exception {
+        Plan plan = plan();
+        var hosts = new Hosts(List.of("a here", "b here 25"), plan);
+
+        assertThat(plan.routers())
+                .filteredOn(router -> hosts.hostOf(router.index()) == 1)
+                .hasSize(2);
+        assertThatThrownBy(() -> new Hosts(List.of("a here 0"), plan)).hasMessageContaining("speed");
+    }
+
     private static NetworkEmulator emulatorOf(int router, NetworkConditions conditions) {
         return new NetworkEmulator(conditions.sharedState(), router, new SplittableRandom(Seeds.of(1)));
     }

@@ -52,6 +52,27 @@ class FiguresTest {
         assertThat(run.report().at("/wait_ms/longest_setback_s").asInt()).isEqualTo(20);
     }
 
+    /** Trouble at any slot excused every stream that was open then, for the rest of its life. */
+    @Test
+    void aSlotsTroubleExcusesOnlyItsOwnStreamsAndNotForEver() throws IOException {
+        history.slot(1, 1);
+        history.slot(2, 1);
+        history.paused(10_000, 2, 20_000);
+        for (int slot : new int[] {1, 2}) {
+            send(0, 1, 10);
+            int conversation = conversations - 1;
+            history.slotReached(5, conversation, 0, slot);
+            for (int message : new int[] {1, 2}) {
+                long t = 64_998L + message;
+                history.scheduled(t, conversation, message, 100);
+                history.accepted(t, conversation, message, 0, message);
+                history.failed(t + 1_000, conversation, message, Outcome.UNKNOWN, Reason.TIMEOUT);
+            }
+        }
+
+        assertThat(run.report().at("/messages/failed_by_reason")).hasToString("{\"timeout\":3}");
+    }
+
     @Test
     void excusesFromSixtySecondsBeforeAnOutageToFortyFiveAfter() throws IOException {
         history.killed(100_000, 1);

@@ -1,7 +1,6 @@
 package org.hollowmere.newsroom.admin;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.upgrade.OldRoster;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
@@ -28,9 +28,11 @@ import org.hollowmere.store.wire.Encoding;
  */
 public record RosterFile(
         Roster roster, List<Seating> seatings, Optional<Warrant> warrant, int foundsUntil, int newcomer) {
+    private static final int MAX_BYTES = 16 << 20;
+
     public static RosterFile read(Path file) throws Problem {
         try {
-            byte[] bytes = Files.readAllBytes(file);
+            byte[] bytes = SmallFiles.read(file, MAX_BYTES);
             if (OldRoster.begins(bytes)) {
                 throw new Problem(
                         file + " is from an earlier version of Hollowmere.",

@@ -110,6 +110,24 @@ class FormatsTest {
         }
     }
 
+    /** A saved page has the name of whoever was signed in, in a menu that is closed. The copy used to show it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<html><p>Memo<div hidden>Novak</div>",
+                "<html><p>Memo<template>Novak</template>",
+                "<html><p>Memo<p style='DISPLAY: none'>Novak",
+                "<html><style>.menu { visibility:hidden }</style><p>Memo<p class=menu>Novak",
+                "<svg xmlns='http://www.w3.org/2000/svg'><text display='none'>Novak</text></svg>",
+                "<svg xmlns='http://www.w3.org/2000/svg'><g style='display:none'><text>Novak</text></g></svg>"
+            })
+    void aPageOrADrawingWithAPartThatIsSwitchedOffIsHeldBack(String file) throws IOException {
+        try (Screening screening = screen(file.getBytes(UTF_8))) {
+            assertThat(screening.verdict())
+                    .isEqualTo(file.startsWith("<svg") ? Verdict.OTHER_PICTURE : Verdict.OTHER_DOCUMENT);
+        }
+    }
+
     /** Each fills the prefix with what makes a pattern try again. */
     @ParameterizedTest
     @ValueSource(

@@ -153,6 +153,56 @@ class PicturesTest {
         }
     }
 
+    /** Its left half is transparent, over a test card or over black. Frames are copied, so the card went along. */
+    @ParameterizedTest
+    @CsvSource({
+        "testsrc, -pix_fmt rgba -f apng, HIDDEN_PIXELS",
+        "testsrc, -pix_fmt ya16be -f apng, HIDDEN_PIXELS",
+        "color, -pix_fmt rgba -f apng, CLEANED"
+    })
+    void anAnimationIsHeldBackIfItHidesColours(String source, String options, Verdict verdict) throws IOException {
+        String script = "ffmpeg -v error -f lavfi -i " + source + "=d=1:s=64x48:r=2"
+                + " -vf \"format=rgba,geq=r='r(X,Y)':a='255*gt(X,32)'\" " + options + " a.png";
+        try (Screening screening = screen(made(folder, script, "a.png"))) {
+            assertThat(screening.verdict()).isEqualTo(verdict);
+        }
+    }
+
+    @Test
+    void soIsAnAnimatedWebp() throws IOException {
+        // Stripes, since this encoder itself flattens a block that is wholly transparent.
+        String script = "ffmpeg -v error -f lavfi -i testsrc=d=1:s=64x48:r=2"
+                + " -vf \"format=rgba,geq=r='r(X,Y)':a='255*not(mod(X,4))'\" a.webp";
+        assertThat(screen(made(folder, script, "a.webp")).verdict()).isEqualTo(Verdict.HIDDEN_PIXELS);
+    }
+
+    /** Without its first frame's control, a browser skips that picture, and a plain viewer shows nothing else. */
+    @Test
+    void soIsAPngWhoseStillPictureIsNoFrame() throws IOException {
+        byte[] png = made(folder, "ffmpeg -v error -f lavfi -i testsrc=d=1:s=64x48:r=2 -f apng a.png", "a.png");
+        String hiding = new String(png, ISO_8859_1).replaceFirst("fcTL", "noNe");
+        assertThat(screen(hiding.getBytes(ISO_8859_1)).verdict()).isEqualTo(Verdict.HIDDEN_PIXELS);
+    }
+
+    /** A length of -12 made a chunk of no bytes, which was read again without end. */
+    @Test
+    void aPngWithANegativeLengthIsRefused() throws IOException {
+        byte[] png = made(folder, CORNERS + "a.png", "a.png");
+        ByteBuffer.wrap(png).putInt(8, -12);
+        assertThat(screen(png).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
+    /** Its decoder made up the missing rows, at the cost of an exception for each pixel. */
+    @Test
+    void aWebpWithTooFewPixelsIsRefused() throws IOException {
+        byte[] webp = made(
+                folder,
+                "convert-im6 -size 32x32 xc: -seed 1 +noise Random -define webp:lossless=true a.webp",
+                "a.webp");
+        webp[23] |= 0x40; // 256 more rows.
+        assertThat(screen(webp).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
     @Test
     void aFaxKeepsItsShape() throws IOException {
         try (Screening screening = screen(made(

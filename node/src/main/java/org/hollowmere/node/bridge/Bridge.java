@@ -101,19 +101,24 @@ final class Bridge {
         Session known = sessions.get(hello.sessionName());
         if (known != null && known.isConnected()) return known;
         if (!hasRoomFor(origin)) throw new IOException("the bridge is full");
-        if (known != null) return known;
-        // A server that has restarted finds its relays still sending to its port.
-        Session session = sessions.values().stream()
-                .filter(earlier -> earlier.yieldsTo(hello.claim()))
-                .findFirst()
-                .orElse(null);
-        if (session == null) session = open(hello.claim(), origin);
-        sessions.values().remove(session);
+        Session session = known != null ? known : claimedBy(hello.claim());
+        session.chargeTo(origin);
         sessions.put(hello.sessionName(), session);
         return session;
     }
 
-    private Session open(byte[] claim, long origin) throws IOException {
+    private Session claimedBy(byte[] claim) throws IOException {
+        // A server that has restarted finds its relays still sending to its port.
+        Session session = sessions.values().stream()
+                .filter(earlier -> earlier.yieldsTo(claim))
+                .findFirst()
+                .orElse(null);
+        if (session == null) return open(claim);
+        sessions.values().remove(session);
+        return session;
+    }
+
+    private Session open(byte[] claim) throws IOException {
         if (sessions.size() == MAX_SESSIONS) {
             sessions.values().stream()
                     .filter(other -> !other.isConnected())
@@ -123,7 +128,7 @@ final class Bridge {
         // The same after the bridge's own restart, so that links go on, and peer backups are offered to the right port.
         int port = FIRST_PORT
                 + Bytes.u16(parts.crypto.hmac(secret, Bytes.ascii("hollowmere bridge port"), claim), 0) % PORTS;
-        return new Session(parts, claim, port, origin, () -> packets.take(origin), sessions.values()::remove);
+        return new Session(parts, claim, port, packets::take, sessions.values()::remove);
     }
 
     /** Whoever has an IPv6 address may have all of its site. */

@@ -1,17 +1,14 @@
 package org.hollowmere.node.bridge;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -20,6 +17,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.SmallFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +31,6 @@ public final class Bridges {
             "Ask someone who runs a bridge for its card, a line that starts with " + BridgeCard.PREFIX;
 
     private static final String PROXY = "proxy";
-    private static final Pattern REST_OF_CARD = Pattern.compile("[A-Za-z2-7]+");
     private static final int MAX_CARDS = 16;
     private static final int MAX_BYTES = 64 << 10;
 
@@ -52,8 +49,9 @@ public final class Bridges {
 
     /** It must name a bridge, or whoever gave it would send UDP in the belief that they do not. */
     public static Bridges read(Path file) throws Problem {
-        try (InputStream in = Files.newInputStream(file)) {
-            return parse(new String(in.readNBytes(MAX_BYTES + 1), StandardCharsets.UTF_8), "the bridge file " + file);
+        try {
+            return parse(
+                    new String(SmallFiles.read(file, MAX_BYTES), StandardCharsets.UTF_8), "the bridge file " + file);
         } catch (IOException e) {
             throw Problem.cannot("read the bridge file " + file, e, HOW_TO_GET_ONE + ", and save it in a file.");
         }
@@ -68,7 +66,7 @@ public final class Bridges {
         var cards = new ArrayList<BridgeCard>();
         Proxy proxy = null;
         int number = 0;
-        for (String line : unwrapped(text)) {
+        for (String line : Pasted.unwrapped(text.lines().map(Bridges::cleaned).toList(), BridgeCard.PREFIX)) {
             number++;
             if (line.isEmpty() || line.startsWith("#") || lines.contains(line)) continue;
             try {
@@ -136,22 +134,10 @@ public final class Bridges {
         return lines.hashCode();
     }
 
-    /** Mail and chat programs break a card into several lines. Those that are joined to an earlier one are left empty. */
-    private static List<String> unwrapped(String text) {
-        var lines = new ArrayList<>(text.lines().map(Bridges::cleaned).toList());
-        for (int i = lines.size() - 1; i > 0; i--) {
-            String before = lines.get(i - 1);
-            boolean continues =
-                    isCardLine(before) || REST_OF_CARD.matcher(before).matches();
-            if (continues && REST_OF_CARD.matcher(lines.get(i)).matches()) lines.set(i - 1, before + lines.set(i, ""));
-        }
-        return lines;
-    }
-
     private static String cleaned(String line) {
         String printable = Pasted.printable(line);
         if (isProxyLine(printable)) return PROXY + " " + printable.substring(PROXY.length());
-        return printable.startsWith("#") ? printable : Pasted.token(printable);
+        return Pasted.line(printable);
     }
 
     private static boolean isCardLine(String line) {

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -34,7 +34,7 @@ final class Session implements Lane.Listener {
     private final RelayFilter filter;
     private final TokenBucket up;
     private final TokenBucket down;
-    private final BooleanSupplier bridgeQuota;
+    private final LongPredicate bridgeQuota;
     private final Consumer<Session> onEnded;
     private final Timer review;
 
@@ -42,20 +42,13 @@ final class Session implements Lane.Listener {
     private final List<Parcel> forClient = new ArrayList<>();
 
     private final byte[] claim;
-    private final long origin;
+    private long origin;
 
-    /** {@code bridgeQuota} takes one packet from this client's share of the whole bridge's. */
-    Session(
-            Bridge.Parts parts,
-            byte[] claim,
-            int preferredPort,
-            long origin,
-            BooleanSupplier bridgeQuota,
-            Consumer<Session> onEnded)
+    /** {@code bridgeQuota} takes one packet from an origin's share of the whole bridge's. */
+    Session(Bridge.Parts parts, byte[] claim, int preferredPort, LongPredicate bridgeQuota, Consumer<Session> onEnded)
             throws IOException {
         timers = parts.timers();
         this.claim = claim;
-        this.origin = origin;
         this.bridgeQuota = bridgeQuota;
         this.onEnded = onEnded;
         up = new TokenBucket(timers, PACKETS_PER_SECOND, PACKETS_PER_SECOND / 2.0);
@@ -68,6 +61,11 @@ final class Session implements Lane.Listener {
     /** Stands for the address that it came from. */
     long origin() {
         return origin;
+    }
+
+    /** Whenever it gets a connection after having had none, since the client may have moved. */
+    void chargeTo(long newOrigin) {
+        origin = newOrigin;
     }
 
     boolean isConnected() {
@@ -109,7 +107,7 @@ final class Session implements Lane.Listener {
 
     @Override
     public void onParcel(Parcel parcel) {
-        if (up.take() && bridgeQuota.getAsBoolean()) filter.fromClient(parcel);
+        if (up.take() && bridgeQuota.test(origin)) filter.fromClient(parcel);
     }
 
     private void onPacket(Endpoint from, byte[] packet) {
@@ -117,7 +115,7 @@ final class Session implements Lane.Listener {
     }
 
     private void toClient(Parcel parcel) {
-        if (!isConnected() || !down.take() || !bridgeQuota.getAsBoolean()) return;
+        if (!isConnected() || !down.take() || !bridgeQuota.test(origin)) return;
         if (forClient.isEmpty()) timers.defer(this::flush);
         forClient.add(parcel);
     }

@@ -23,7 +23,6 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Base32;
-import org.jspecify.annotations.Nullable;
 
 /** Opens WebSockets to bridges. It never looks up a name, and sets no time limits: the caller does. */
 final class WebSocketDialler implements BridgeClient.Dialler {
@@ -34,7 +33,6 @@ final class WebSocketDialler implements BridgeClient.Dialler {
 
     private final EventThread thread;
     private final Crypto crypto;
-    private @Nullable SSLContext tls;
 
     WebSocketDialler(EventThread thread, Crypto crypto) {
         this.thread = thread;
@@ -106,11 +104,11 @@ final class WebSocketDialler implements BridgeClient.Dialler {
      * To check it would shut out exactly those whose employer inspects TLS.
      */
     private SslHandler tlsFor(BridgeCard card) {
+        SSLContext tls;
         try {
-            if (tls == null) {
-                tls = SSLContext.getInstance("TLS");
-                tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-            }
+            // A shared one would resume sessions, whose tickets link the places from which a device has called.
+            tls = SSLContext.getInstance("TLS");
+            tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has TLS", e);
         }

@@ -158,6 +158,18 @@ class BridgeTest {
     }
 
     @Test
+    void aSessionThatIsResumedCountsForItsNewAddress() {
+        var users = new ArrayList<User>();
+        while (users.size() < 2 * Bridge.SESSIONS_PER_ADDRESS) users.add(connected());
+        Endpoint office = network.newEndpoint();
+        users.forEach(user -> user.address = office);
+        site.resetConnections();
+        network.run(5_000);
+
+        assertThat(bridge().connectedSessions()).isEqualTo(Bridge.SESSIONS_PER_ADDRESS);
+    }
+
+    @Test
     void aFullBridgeRefusesNewcomersUntilSomeoneLeaves() throws Malformed {
         var users = new ArrayList<User>();
         while (users.size() < Bridge.MAX_SESSIONS) users.add(connected());

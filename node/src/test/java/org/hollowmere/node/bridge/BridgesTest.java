@@ -73,6 +73,15 @@ class BridgesTest {
                 .isEqualTo(parse(first + "\n" + proxy));
     }
 
+    /** Its end was dropped without a word, and the bridge was dialled without the proxy. */
+    @Test
+    void aFileWithTooManyBytesIsRefusedHoweverFewLettersItHas(@TempDir Path folder) throws Exception {
+        String text = first + "\n# " + "я".repeat(40_000) + "\nproxy socks5://127.0.0.1:9050";
+        Path file = Files.writeString(folder.resolve("bridges"), text);
+
+        assertThatThrownBy(() -> Bridges.read(file)).hasMessageContaining("longer than 64 KiB");
+    }
+
     @Test
     void aCardWithAnyLetterChangedOrMissingIsRefused() {
         for (int at = BridgeCard.PREFIX.length(); at < first.length(); at++) {

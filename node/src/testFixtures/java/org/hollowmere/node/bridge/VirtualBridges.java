@@ -228,7 +228,7 @@ final class VirtualBridges {
     final class User {
         final List<Parcel> received = new ArrayList<>();
         final BridgeClient client;
-        private final Endpoint address;
+        Endpoint address;
         private final List<Site> sites;
         private @Nullable Links links;
 

@@ -1,5 +1,6 @@
 package org.hollowmere.fuzz;
 
+import com.code_intelligence.jazzer.api.BugDetectors;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;
@@ -12,8 +13,13 @@ public final class Fuzzer {
     private Fuzzer() {}
 
     public static void fuzzerInitialize(String[] arguments) throws Exception {
-        runner = new InputRunner(
-                Targets.valueOf(arguments[0].toUpperCase(Locale.ROOT).replace('-', '_')));
+        var kind = Targets.valueOf(arguments[0].toUpperCase(Locale.ROOT).replace('-', '_'));
+        if (kind == Targets.LOGIN_PROXY) {
+            // Jazzer takes any connection that it was not told to expect for a forged request.
+            var _ = BugDetectors.allowNetworkConnections(
+                    (host, _) -> host.equals("localhost") || host.equals("127.0.0.1"));
+        }
+        runner = new InputRunner(kind);
     }
 
     public static void fuzzerTestOneInput(byte[] bytes) throws Exception {

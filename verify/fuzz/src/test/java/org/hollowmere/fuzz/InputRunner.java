@@ -8,9 +8,6 @@ import org.hollowmere.core.wire.Malformed;
 
 /** Feeds inputs to a target, and checks the exceptions and allocations that they cause. */
 final class InputRunner implements AutoCloseable {
-    /** Garbage included. A destination may correctly reserve 7 MiB, and more than once in a long input. */
-    private static final long MAX_ALLOCATED = 64 << 20;
-
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private final ClassLoadingMXBean classes = ManagementFactory.getClassLoadingMXBean();
     private final Targets kind;
@@ -37,7 +34,7 @@ final class InputRunner implements AutoCloseable {
         }
         long allocated = threads.getCurrentThreadAllocatedBytes() - before;
         // Jazzer instruments each class as it is loaded, which takes megabytes.
-        if (allocated > MAX_ALLOCATED && classes.getTotalLoadedClassCount() == loaded) {
+        if (allocated > target.mayAllocate() && classes.getTotalLoadedClassCount() == loaded) {
             throw new AssertionError(allocated + " bytes were allocated");
         }
     }

@@ -11,6 +11,11 @@ public interface Target extends AutoCloseable {
         return 1;
     }
 
+    /** Garbage included. A destination may correctly reserve 7 MiB, and more than once in a long input. */
+    default long mayAllocate() {
+        return 64 << 20;
+    }
+
     @Override
     default void close() throws IOException {}
 }

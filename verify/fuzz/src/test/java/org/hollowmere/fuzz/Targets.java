@@ -9,6 +9,7 @@ import org.hollowmere.core.link.NetworkTarget;
 import org.hollowmere.core.link.UdpTarget;
 import org.hollowmere.core.netdb.record.ReadersTarget;
 import org.hollowmere.core.netdb.record.RecordTarget;
+import org.hollowmere.core.netdb.record.RenewalTarget;
 import org.hollowmere.core.netdb.record.RouterInfoTarget;
 import org.hollowmere.core.router.SavedPeersTarget;
 import org.hollowmere.core.stream.PlaceTarget;
@@ -16,24 +17,35 @@ import org.hollowmere.core.stream.StreamTarget;
 import org.hollowmere.core.tunnel.cell.BuildTarget;
 import org.hollowmere.core.tunnel.relay.FrameTarget;
 import org.hollowmere.daemon.ApiTarget;
+import org.hollowmere.daemon.browse.LoginProxyTarget;
 import org.hollowmere.daemon.bytes.AddressTarget;
 import org.hollowmere.daemon.bytes.ByteStreamTarget;
 import org.hollowmere.daemon.chat.ChatTarget;
+import org.hollowmere.daemon.mail.box.MailFileTarget;
 import org.hollowmere.daemon.mail.box.MailRecordTarget;
 import org.hollowmere.daemon.mail.drop.DropTarget;
+import org.hollowmere.daemon.mail.hosts.HostedMailTarget;
 import org.hollowmere.daemon.sam.SamTarget;
+import org.hollowmere.daemon.serve.ServiceTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
+import org.hollowmere.daemon.traffic.TrafficTarget;
 import org.hollowmere.newsroom.NewsroomTarget;
+import org.hollowmere.newsroom.attachment.cleaning.AttachmentTarget;
+import org.hollowmere.newsroom.attachment.cleaning.CleanerTarget;
+import org.hollowmere.newsroom.format.SignedRecordTarget;
 import org.hollowmere.newsroom.journalist.LetterCostTarget;
+import org.hollowmere.newsroom.upgrade.OldFormatTarget;
 import org.hollowmere.node.bridge.BridgeFileTarget;
 import org.hollowmere.node.bridge.BridgeHttpTarget;
 import org.hollowmere.node.bridge.BridgeTarget;
+import org.hollowmere.store.disk.StoreTarget;
 
 /** Every target. Its corpus is in {@code fuzz/corpus}, under its name. */
 @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
 enum Targets {
     ADDRESSES(AddressTarget::new),
     API(ApiTarget::new),
+    ATTACHMENTS(AttachmentTarget::new),
     BRIDGE(BridgeTarget::new),
     BRIDGE_FILES(BridgeFileTarget::new),
     BRIDGE_HTTP(BridgeHttpTarget::new),
@@ -41,21 +53,27 @@ enum Targets {
     BYTE_STREAMS(ByteStreamTarget::new),
     CARDS(RouterInfoTarget::new),
     CHAT(ChatTarget::new),
+    CLEANERS(CleanerTarget::new),
     FRAMES(FrameTarget::new),
     GARLIC(GarlicTarget::new),
     LETTER_COST(LetterCostTarget::new),
     LINK(LinkTarget::new),
     LINK_SEQUENCES(LinkSequenceTarget::new),
+    LOCAL_FILES(() -> new AnyOf(new MailFileTarget(), new TrafficTarget(), new ServiceTarget())),
+    LOGIN_PROXY(LoginProxyTarget::new),
     MAIL_RECORDS(MailRecordTarget::new),
     DROPS(DropTarget::new),
     NETWORK(NetworkTarget::new),
     NEWSROOM(NewsroomTarget::new),
+    OLD_FORMATS(() -> new AnyOf(new OldFormatTarget())),
     PLACES(PlaceTarget::new),
     READERS(ReadersTarget::new),
     RECORDS(RecordTarget::new),
     SAM(SamTarget::new),
     SAVED_PEERS(SavedPeersTarget::new),
+    SIGNED_RECORDS(() -> new AnyOf(new SignedRecordTarget(), new HostedMailTarget(), new RenewalTarget())),
     SOCKS(SocksTarget::new),
+    STORE(() -> new AnyOf(new StoreTarget())),
     STREAMS(StreamTarget::new),
     UDP(UdpTarget::new);
 

@@ -30,7 +30,11 @@ public final class DuplicateKeyDetector {
     private final Address address;
     private final long incarnation;
     private final LongConsumer onDuplicate;
-    private long nextCheckAt;
+
+    /** Each claim has its own limit, or a false one would keep a true one of the other kind from being checked. */
+    private long nextCheckOfOwnSlot;
+
+    private long nextCheckOfOtherSlots;
     private long duplicatedUntil = Long.MIN_VALUE;
 
     /** {@code onDuplicate} is given the other router's version. */
@@ -41,7 +45,8 @@ public final class DuplicateKeyDetector {
         this.address = address;
         this.incarnation = incarnation;
         this.onDuplicate = onDuplicate;
-        nextCheckAt = timers.now() + EARLIER_RUN_MILLIS;
+        nextCheckOfOwnSlot = timers.now() + EARLIER_RUN_MILLIS;
+        nextCheckOfOtherSlots = nextCheckOfOwnSlot;
     }
 
     public boolean isDuplicated() {
@@ -50,17 +55,19 @@ public final class DuplicateKeyDetector {
 
     /** Called when a floodfill claims to hold a version above our own. */
     public void onSuperseded(LeaseSet own) {
+        if (timers.now() < nextCheckOfOwnSlot) return;
+        nextCheckOfOwnSlot = timers.now() + CHECK_INTERVAL_MILLIS;
         check(SlotSet.of(own.slot().number()), own.version(), onDuplicate);
     }
 
     /** There is no version to outrank, since each slot has its own. */
     public void onOtherSlots() {
+        if (timers.now() < nextCheckOfOtherSlots) return;
+        nextCheckOfOtherSlots = timers.now() + CHECK_INTERVAL_MILLIS;
         check(SlotSet.ALL.without(SlotSet.of(0)), 0, _ -> {});
     }
 
     private void check(SlotSet slots, long newerThan, LongConsumer ifFound) {
-        if (timers.now() < nextCheckAt) return;
-        nextCheckAt = timers.now() + CHECK_INTERVAL_MILLIS;
         lookups.lookUp(address, newerThan, true, new LookupClient.Listener() {
             @Override
             public SlotSet wanted() {

@@ -34,6 +34,9 @@ public final class Guard {
     /** Whether it was drawn in this run, from a {@linkplain RelayList#isProvisional provisional} list. */
     final boolean provisional;
 
+    /** How many relays must be listed for it to be dropped. Only one that was drawn in a new network ever is. */
+    int outgrownAt = Integer.MAX_VALUE;
+
     private final Environment env;
     private final Links links;
     private final Predicate<Contact> mayProbe;

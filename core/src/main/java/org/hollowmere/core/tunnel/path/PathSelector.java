@@ -187,8 +187,8 @@ public final class PathSelector {
                         .noneMatch(entry -> entry.contact().id().equals(relay.id()));
     }
 
-    boolean isProvisional() {
-        return relays.isProvisional();
+    RelayList relays() {
+        return relays;
     }
 
     boolean isListed(Contact relay) {

@@ -16,19 +16,21 @@ import java.util.Set;
  * write these from pixels without losing colours or frames.
  */
 final class Animations {
+    private static final String PNG_SIGNATURE = "\211PNG\r\n\032\n";
     private static final Set<String> PNG_CHUNKS =
             Set.of("IHDR", "PLTE", "tRNS", "acTL", "fcTL", "IDAT", "fdAT", "IEND");
     private static final Set<String> WEBP_CHUNKS = Set.of("VP8X", "ANIM", "ANMF", "ALPH", "VP8 ", "VP8L");
     private static final int WEBP_HEADER = 12;
-    private static final int WEBP_FRAME_HEADER = 16;
+    static final int WEBP_FRAME_HEADER = 16;
     private static final int WEBP_ANIMATED = 0x02;
-    private static final int WEBP_TRANSPARENT = 0x10;
+    static final int WEBP_TRANSPARENT = 0x10;
     private static final int GIF_IMAGE = 0x2c;
     private static final int GIF_EXTENSION = 0x21;
     private static final int GIF_TIMING = 0xf9;
     private static final int GIF_END = 0x3b;
 
-    private record Chunk(String type, byte[] bytes) {}
+    /** A PNG's bytes are the whole chunk, and a WebP's only its content. */
+    record Chunk(String type, byte[] bytes) {}
 
     private Animations() {}
 
@@ -71,18 +73,30 @@ final class Animations {
     }
 
     private static Optional<byte[]> png(byte[] file) {
-        var in = ByteBuffer.wrap(file);
+        List<Chunk> chunks = animatedPngChunks(file);
+        return chunks.isEmpty() ? Optional.empty() : Optional.of(pngOf(chunks));
+    }
+
+    static byte[] pngOf(List<Chunk> chunks) {
         var out = new ByteArrayOutputStream();
-        out.writeBytes(take(in, 8));
+        out.writeBytes(PNG_SIGNATURE.getBytes(ISO_8859_1));
+        chunks.forEach(chunk -> out.writeBytes(chunk.bytes));
+        return out.toByteArray();
+    }
+
+    /** Those that are kept. None, if it is a still picture. */
+    static List<Chunk> animatedPngChunks(byte[] file) {
+        var in = ByteBuffer.wrap(file).position(PNG_SIGNATURE.length());
+        var chunks = new ArrayList<Chunk>();
         boolean animated = false;
         for (String type = ""; !type.equals("IEND"); ) {
             type = new String(file, in.position() + 4, 4, ISO_8859_1);
             animated |= type.equals("acTL");
-            if (!animated && type.equals("IDAT")) return Optional.empty();
-            byte[] chunk = take(in, 12 + in.getInt(in.position()));
-            if (PNG_CHUNKS.contains(type)) out.writeBytes(chunk);
+            if (!animated && type.equals("IDAT")) return List.of();
+            byte[] chunk = take(in, Math.toIntExact(12 + Integer.toUnsignedLong(in.getInt(in.position()))));
+            if (PNG_CHUNKS.contains(type)) chunks.add(new Chunk(type, chunk));
         }
-        return Optional.of(out.toByteArray());
+        return chunks;
     }
 
     private static Optional<byte[]> webp(byte[] file) {
@@ -108,7 +122,7 @@ final class Animations {
         }
     }
 
-    private static List<Chunk> webpChunks(byte[] file) {
+    static List<Chunk> webpChunks(byte[] file) {
         int end = 8 + ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(4);
         return riffChunks(file, WEBP_HEADER, Math.min(end, file.length));
     }
@@ -124,7 +138,7 @@ final class Animations {
         return chunks;
     }
 
-    private static byte[] riff(String type, byte[] bytes) {
+    static byte[] riff(String type, byte[] bytes) {
         return ByteBuffer.allocate(8 + bytes.length + bytes.length % 2)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .put(type.getBytes(ISO_8859_1))

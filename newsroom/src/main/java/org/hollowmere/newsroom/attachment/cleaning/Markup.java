@@ -30,6 +30,10 @@ final class Markup {
     private static final Pattern OUTSIDE =
             Pattern.compile("\\b(href|src)\\s*=\\s*+[\"']?+(?!#|data:)|\\burl\\([\"']?+(?!#|data:|&quot;#)|@import");
 
+    /** Its owner cannot have seen such a part, and to remove it would take a browser's knowledge of styles. */
+    private static final Pattern SWITCHED_OFF =
+            Pattern.compile("(?i)\\b(display|visibility)\\s*+[:=][\\s\"]*+(none|hidden|collapse)");
+
     private Markup() {}
 
     static Copy cleanSvg(byte[] file, Cleaning cleaning) throws IOException {
@@ -57,7 +61,9 @@ final class Markup {
                 return null;
             }
         });
-        if (OUTSIDE.matcher(new String(copy, UTF_8)).find()) throw new HeldBack(Verdict.LINK_REMAINS);
+        String text = new String(copy, UTF_8);
+        if (OUTSIDE.matcher(text).find()) throw new HeldBack(Verdict.LINK_REMAINS);
+        if (SWITCHED_OFF.matcher(text).find()) throw new HeldBack(Verdict.OTHER_PICTURE);
         return Copy.of("svg", copy);
     }
 
@@ -66,7 +72,7 @@ final class Markup {
         Document page = Jsoup.parse(new ByteArrayInputStream(file), null, "");
         page.select("meta[name]").forEach(field -> cleaning.add(field.attr("name"), field.attr("content")));
         if (!page.select("[href]:not([href^=#]), [src]").isEmpty()) throw new HeldBack(Verdict.LINK_REMAINS);
-        if (!page.select("script, svg, math, object, input, textarea, select").isEmpty())
+        if (!page.select("script, svg, math, object, input, textarea, select").isEmpty() || hasUnseenPart(page))
             throw new HeldBack(Verdict.OTHER_DOCUMENT);
         cleaning.note("file_page");
         Safelist shown = Safelist.none()
@@ -78,6 +84,13 @@ final class Markup {
         copy.charset(UTF_8);
         copy.outputSettings().prettyPrint(false);
         return Copy.of("html", ("<!DOCTYPE html>" + copy.outerHtml()).getBytes(UTF_8));
+    }
+
+    private static boolean hasUnseenPart(Document page) {
+        return !page.select("[hidden], [popover], template, noscript, dialog:not([open]), details:not([open])")
+                        .isEmpty()
+                || SWITCHED_OFF.matcher(page.select("style").html()).find()
+                || page.select("[style]").eachAttr("style").stream().anyMatch(SWITCHED_OFF.asPredicate());
     }
 
     private static String cleanInline(String address, Cleaning cleaning) throws IOException {

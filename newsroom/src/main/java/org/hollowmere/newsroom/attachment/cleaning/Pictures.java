@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,7 @@ final class Pictures {
     private static final long MAX_PIXELS = 250_000_000;
 
     /** Of all pages together: 1,000 pages at 300 dots an inch. */
-    private static final long MAX_PIXELS_IN_ALL = 9_000_000_000L;
+    static final long MAX_PIXELS_IN_ALL = 9_000_000_000L;
 
     private static final float JPEG_QUALITY = 0.92f;
     private static final int DNG_VERSION = 50706;
@@ -45,7 +46,10 @@ final class Pictures {
     static Copy clean(byte[] file, String ending, boolean upright, Cleaning cleaning) throws IOException {
         int orientation = PictureDetails.read(file, cleaning);
         Optional<byte[]> animation = Animations.clean(file, ending);
-        if (animation.isPresent()) return Copy.of(ending, animation.get());
+        if (animation.isPresent()) {
+            HiddenPixels.check(animation.get(), ending);
+            return Copy.of(ending, animation.get());
+        }
         ImageReader reader = readerOf(file, ending);
         if (ending.equals("tiff")) return Copy.of(ending, pages(reader));
         BufferedImage image = Pixels.turn(read(reader, 0, ending), upright ? orientation : 1);
@@ -134,9 +138,13 @@ final class Pictures {
         return entry != null && entry.getValue() instanceof Number number ? number.doubleValue() : otherwise;
     }
 
-    private static BufferedImage read(ImageReader reader, int page, String ending) throws IOException {
+    static BufferedImage decode(ImageReader reader, int page) throws IOException {
         if ((long) reader.getWidth(page) * reader.getHeight(page) > MAX_PIXELS) throw new HeldBack(Verdict.TOO_LARGE);
-        BufferedImage image = Pixels.plain(reader.read(page));
+        return reader.read(page);
+    }
+
+    private static BufferedImage read(ImageReader reader, int page, String ending) throws IOException {
+        BufferedImage image = Pixels.plain(decode(reader, page));
         // Of the readers, only this one leaves a picture's profile unapplied.
         if (ending.equals("png")) pngProfile(reader).ifPresent(profile -> Pixels.toSrgb(image, profile));
         return image;
@@ -153,14 +161,30 @@ final class Pictures {
         }
     }
 
-    private static ImageReader readerOf(byte[] file, String ending) throws IOException {
+    static ImageReader readerOf(byte[] file, String ending) throws IOException {
         ImageReader reader = ending.equals("jp2")
                 ? new J2KImageReaderSpi().createReaderInstance()
                 : plugin(
                         ImageIO.getImageReadersBySuffix(ending),
                         ending.equals("png") ? "com.sun." : "com.twelvemonkeys.");
-        reader.setInput(new MemoryCacheImageInputStream(new ByteArrayInputStream(file)));
+        reader.setInput(
+                ending.equals("webp")
+                        ? webpInput(file)
+                        : new MemoryCacheImageInputStream(new ByteArrayInputStream(file)));
         return reader;
+    }
+
+    /** Its decoder reads a little ahead, and at the file's end would go on with zeros. */
+    private static MemoryCacheImageInputStream webpInput(byte[] file) {
+        return new MemoryCacheImageInputStream(
+                new ByteArrayInputStream(Arrays.copyOf(file, file.length + 2 * Long.BYTES))) {
+            @Override
+            public int read() throws IOException {
+                int next = super.read();
+                if (next < 0) throw new HeldBack(Verdict.NOT_CLEANED);
+                return next;
+            }
+        };
     }
 
     /** Several libraries offer the same formats, in no fixed order. */

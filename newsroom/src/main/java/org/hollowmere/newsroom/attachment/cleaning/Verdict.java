@@ -37,6 +37,8 @@ public enum Verdict {
     HAS_FILES,
     /** A PDF with a mark that viewers draw differently, so that the copy could show what its owner sees covered. */
     MAY_UNCOVER,
+    /** An animation with pixels that it does not show. */
+    HIDDEN_PIXELS,
     LETTERS_MISSING,
     /** A PDF of which something other than letters could not be drawn. */
     NOT_DRAWN;

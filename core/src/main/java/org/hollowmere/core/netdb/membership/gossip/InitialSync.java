@@ -97,6 +97,9 @@ final class InitialSync {
     private void round() {
         if (!judge.isVoting()) return;
         next.after(env.jitter(Math.clamp(age() / 10, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS)));
+        // On a slow line the answers are only queued, and more of them would keep the table from ever arriving.
+        if (client.isLineBusy()) return;
+
         var round = new Round();
         List<Contact> introducers = someOf(peers.shuffledIntroducers().stream());
         if (introducers.isEmpty()) introducers = peers.oneOfEachSubnet(peers.shuffledIntroducers().stream(), SLICES);

@@ -19,6 +19,7 @@ import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.membership.self.LocalRouterInfo;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -131,6 +132,10 @@ final class SyncClient {
         }
     }
 
+    boolean isLineBusy() {
+        return downloads.isLineBusy();
+    }
+
     /** How many peers have answered about this bucket, and can still be expected to reach their listeners. */
     long answersOnTheWay(int bucket) {
         return completing.stream()
@@ -162,7 +167,13 @@ final class SyncClient {
         peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
             @Override
             public void onPart() {
+                downloads.onAnyPart();
                 if (download != null) download.onPart();
+            }
+
+            @Override
+            public long deadline() {
+                return download == null ? Long.MIN_VALUE : download.failsAt();
             }
 
             @Override
@@ -197,6 +208,7 @@ final class SyncClient {
 
         private final Listener listener;
         private long answeredAt;
+        private long overdueAt = Timers.NEVER;
         private boolean fetched;
         private boolean wantsAdditions = true;
 
@@ -223,14 +235,15 @@ final class SyncClient {
         }
 
         boolean isOverdue() {
-            return env.now() - answeredAt >= Downloads.DEADLINE_MILLIS;
+            return env.now() >= overdueAt;
         }
 
         private void complete(Answer answer) {
             if (!answer.ids().isEmpty()
                     && !fetched
-                    && !isOverdue()
+                    && env.now() - answeredAt < Downloads.LONGEST_MILLIS
                     && downloads.await(question.firstBucket(), () -> complete(answer))) return;
+            overdueAt = Math.min(overdueAt, env.now() + Downloads.DEADLINE_MILLIS);
             IdResolver.Result result = resolver.resolve(answer, ids, expected, wantsAdditions);
             if (result.unknown().isEmpty()) {
                 finish(result.answer());

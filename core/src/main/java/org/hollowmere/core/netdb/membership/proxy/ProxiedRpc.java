@@ -105,6 +105,11 @@ public final class ProxiedRpc extends PeerRpc {
             }
 
             @Override
+            public long deadline() {
+                return caller.deadline();
+            }
+
+            @Override
             public void onAnswer(WireReader answer) throws Malformed {
                 search.onOutcome(proxy, true);
                 caller.onAnswer(answer);

@@ -53,6 +53,9 @@ public final class RelaySample implements RelayList {
     private static final long REMEMBER_DRAWN_MILLIS = 86_400_000;
     private static final long REMEMBER_AGAIN_MILLIS = 120_000;
 
+    /** Every router's table has a new floodfill by then. */
+    private static final long PROMOTION_SPREADS_MILLIS = 45_000;
+
     private record Listed(Contact floodfill, List<RouterInfo> relays) {}
 
     private final Timers timers;
@@ -68,6 +71,9 @@ public final class RelaySample implements RelayList {
 
     /** What two lists have named, in case only one floodfill is left. A large table shrinks to a small one first. */
     private final ExpiringMap<Contact, Boolean> drawnBefore;
+
+    /** Relays that a list has shown as floodfills before the table. The roles would shift if they went missing meanwhile. */
+    private final ExpiringMap<RouterId, Boolean> justPromoted;
 
     private long rememberedAt;
     private long narrowUsableAt = Timers.NEVER;
@@ -101,6 +107,7 @@ public final class RelaySample implements RelayList {
         this.usable = usable;
 
         drawnBefore = new ExpiringMap<>(timers, REMEMBER_DRAWN_MILLIS, THIN_BELOW);
+        justPromoted = new ExpiringMap<>(timers, PROMOTION_SPREADS_MILLIS, THIN_BELOW);
     }
 
     /** Which floodfill may list which relays depends on the table, so the lists must be merged again. */
@@ -117,6 +124,8 @@ public final class RelaySample implements RelayList {
         if (!listsRelays) return;
         // Before the lists change, or it depends on when they were merged.
         int most = lists.size() >= USUAL_LISTS && isThin() ? MAX_LISTS : USUAL_LISTS;
+        if (!floodfills.isLarge())
+            relays.stream().filter(this::isPromotion).forEach(relay -> justPromoted.put(relay.id(), true));
         lists.remove(subnet);
         if (lists.size() >= most) lists.pollFirstEntry();
         List<RouterInfo> dialable =
@@ -124,6 +133,12 @@ public final class RelaySample implements RelayList {
         lists.put(subnet, new Listed(peer, dialable));
         changed = true;
         if (floodfills.isSmall()) rememberDrawn();
+    }
+
+    private boolean isPromotion(RouterInfo relay) {
+        return relay.isFloodfill()
+                && !floodfills.holds(relay.contact())
+                && listed().stream().anyMatch(earlier -> earlier.isSameRouter(relay) && !earlier.isFloodfill());
     }
 
     /** It takes a merge. Once no more can be remembered, the lists of one round need not each cause that. */
@@ -193,6 +208,15 @@ public final class RelaySample implements RelayList {
     @Override
     public boolean isProvisional() {
         return all().isEmpty() || provisional;
+    }
+
+    @Override
+    public long existsSince() {
+        return Stream.concat(floodfills.all().stream(), listed().stream())
+                .filter(RouterInfo::isDated)
+                .mapToLong(RouterInfo::issuedAt)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Whether it has enough relays, from enough floodfills, to choose well. */
@@ -314,7 +338,8 @@ public final class RelaySample implements RelayList {
         for (Map<Long, Entry> members : relays.values()) {
             members.values()
                     .removeIf(
-                            relay -> listedAsFloodfills.contains(relay.contact().id()));
+                            relay -> listedAsFloodfills.contains(relay.contact().id())
+                                    && !justPromoted.has(relay.contact().id()));
         }
         floodfillsAsRelays().forEach(floodfill -> put(relays, floodfills.position(floodfill), floodfill.asRelay()));
         relays.values().removeIf(Map::isEmpty);

@@ -31,6 +31,11 @@ public class PeerRpc {
         /** A part of the answer has come, but not the last. */
         default void onPart() {}
 
+        /** Until when to wait, if that is longer than usual. It is asked again then. */
+        default long deadline() {
+            return Long.MIN_VALUE;
+        }
+
         void onAnswer(WireReader answer) throws Malformed;
 
         void onFailure();
@@ -69,7 +74,11 @@ public class PeerRpc {
         }
         open.put(
                 id,
-                new Call(link, caller, new Parts(MAX_PARTS), env.timers().after(ANSWER_WITHIN_MILLIS, () -> fail(id))));
+                new Call(
+                        link,
+                        caller,
+                        new Parts(MAX_PARTS),
+                        env.timers().after(ANSWER_WITHIN_MILLIS, () -> onTimeout(id))));
         link.send(frame(type, id, question));
     }
 
@@ -130,6 +139,13 @@ public class PeerRpc {
             Call call = open.get(id);
             if (call != null && call.link == link) fail(id);
         }
+    }
+
+    private void onTimeout(long id) {
+        Call call = Objects.requireNonNull(open.get(id));
+        long deadline = call.caller.deadline();
+        if (env.now() < deadline) call.timeout.at(deadline);
+        else fail(id);
     }
 
     private void fail(long id) {

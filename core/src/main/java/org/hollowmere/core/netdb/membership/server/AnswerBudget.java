@@ -13,6 +13,8 @@ import org.hollowmere.core.wire.Internet;
 final class AnswerBudget {
     private static final int SHARES = 16;
     private static final int SIGNATURES_PER_SECOND = 500;
+    /** Enough to start four routers a second with the full table. */
+    private static final int IDS_PER_SECOND = 10_000;
 
     /** With its packet's headers, as an honest one travels. */
     private static final double KBIT_PER_PONG = 0.8;
@@ -23,6 +25,7 @@ final class AnswerBudget {
     private final TokenBucket routerInfos;
     private final SubnetBuckets sharesOfReserve;
     private final SubnetBuckets signatures;
+    private final SubnetBuckets ids;
     private final SubnetBuckets pongs;
 
     AnswerBudget(Timers timers, Internet internet, int upKbit) {
@@ -31,6 +34,7 @@ final class AnswerBudget {
         routerInfos = new TokenBucket(timers, perSecond, 2 * reserve);
         sharesOfReserve = new SubnetBuckets(timers, internet, perSecond / SHARES, reserve / 2);
         signatures = new SubnetBuckets(timers, internet, SIGNATURES_PER_SECOND, 4 * SIGNATURES_PER_SECOND);
+        ids = new SubnetBuckets(timers, internet, IDS_PER_SECOND, 4 * IDS_PER_SECOND);
         double pongRate = Math.max(MIN_PONGS_PER_SECOND, upKbit / KBIT_PER_PONG / SHARES);
         pongs = new SubnetBuckets(timers, internet, pongRate, 2 * pongRate);
     }
@@ -47,6 +51,13 @@ final class AnswerBudget {
     /** One packet holds dozens of calls, and each signature takes the router's thread. */
     boolean takeSignature(Link asker) {
         return signatures.take(asker);
+    }
+
+    /** Each short id is a new hash, so a wide line could send more than the router's thread can make. */
+    boolean takeIds(Link asker, int count) {
+        if (!ids.has(asker)) return false;
+        ids.spend(asker, count);
+        return true;
     }
 
     /** A pong is longer than its ping. A forged address must not spend the share of a subnet's proven links. */

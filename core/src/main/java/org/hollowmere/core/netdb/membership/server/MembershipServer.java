@@ -103,7 +103,8 @@ public final class MembershipServer {
         var reply = new MembershipSync.Answer(judge.isCaughtUp(), buckets, listed);
         ShortIds ids = question.ids();
         // With under one entry to a bucket, ids would save nothing, and cost the asker a second call.
-        if (ids != null && table.size() >= FloodfillTable.BUCKETS) reply = reply.shortened(ids, crypto);
+        if (ids != null && table.size() >= FloodfillTable.BUCKETS && budget.takeIds(link, routerInfos))
+            reply = reply.shortened(ids, crypto);
         int omitted = routerInfos - reply.floodfillCount();
         budget.onServed(link, 1 + reply.floodfillCount() + omitted / IDS_PER_ROUTER_INFO + listed.size());
         answer.accept(reply.toBytes());

@@ -2,12 +2,16 @@ package org.hollowmere.core.netdb.membership.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
@@ -77,6 +81,28 @@ class FullTableTest {
         assertThat(laptop.netDb().floodfills().all()).isEqualTo(truth.all());
     }
 
+    /** It used to take its queued answers for lost, and ask for so many more that the table never arrived. */
+    @Test
+    void aSourceOnASlowLineJoins() {
+        Machine laptop = laptop();
+        network.settle(laptop.endpoint, new Downlink(laptop, 300, _ -> true));
+
+        assertThat(millisToJoin(laptop)).isLessThan(30_000);
+    }
+
+    /** Its parts must not pass for those of a slow line, for which the router would wait much longer. */
+    @Test
+    void aProxyThatTricklesItsPartsOnlyCostsItSeconds() {
+        Machine laptop = laptop();
+        var heard = new LinkedHashSet<Endpoint>();
+        network.settle(laptop.endpoint, new Downlink(laptop, 25, from -> {
+            heard.add(from);
+            return from.equals(heard.getFirst());
+        }));
+
+        assertThat(millisToJoin(laptop)).isLessThan(15_000);
+    }
+
     @Test
     void whatOnlyItsProxiesGiveItNeverEntersTheTable() {
         RouterInfo mark = issuer.invent(network.newSubnet(), true);
@@ -120,8 +146,7 @@ class FullTableTest {
     /** Its relays do not exist, so only its packets to and from floodfills count. */
     @Test
     void aSleepingDeviceCatchesUpCheaplyAtEachCall() {
-        Machine laptop =
-                network.join(cards.stream().map(card -> card.routerInfo).toList());
+        Machine laptop = network.join(bootstrap());
         laptop.becomeSleepingDevice(86_400_000);
         Sleep sleep = laptop.router().sleep();
         network.runUntil(sleep::isAsleep);
@@ -163,11 +188,25 @@ class FullTableTest {
     }
 
     private Machine start() {
-        Machine laptop =
-                network.join(cards.stream().map(card -> card.routerInfo).toList());
-        laptop.becomePersonalRouter();
-        network.runUntil(() -> laptop.netDb().awaited() == null);
+        Machine laptop = laptop();
+        millisToJoin(laptop);
         return laptop;
+    }
+
+    private long millisToJoin(Machine laptop) {
+        long startedAt = network.now();
+        network.runUntil(() -> laptop.netDb().awaited() == null);
+        return network.now() - startedAt;
+    }
+
+    private Machine laptop() {
+        Machine laptop = network.join(bootstrap());
+        laptop.becomePersonalRouter();
+        return laptop;
+    }
+
+    private List<RouterInfo> bootstrap() {
+        return cards.stream().map(card -> card.routerInfo).toList();
     }
 
     private Peer addFloodfill() {
@@ -194,6 +233,38 @@ class FullTableTest {
                 .sum();
         System.out.printf("a client with the full table: %,d bytes%n", bytes);
         return bytes;
+    }
+
+    /** A narrow line with a queue, for the packets of some senders. */
+    private final class Downlink implements VirtualNetwork.Resident {
+        private static final int QUEUE_PACKETS = 60;
+
+        private final Machine machine;
+        private final int kbit;
+        private final Predicate<Endpoint> isSlowed;
+        private final Queue<VirtualNetwork.Packet> queue = new ArrayDeque<>();
+        private long freeAt;
+
+        Downlink(Machine machine, int kbit, Predicate<Endpoint> isSlowed) {
+            this.machine = machine;
+            this.kbit = kbit;
+            this.isSlowed = isSlowed;
+        }
+
+        @Override
+        public void hear(VirtualNetwork.Packet packet) {
+            if (!isSlowed.test(packet.from())) machine.hear(packet);
+            else if (queue.size() < QUEUE_PACKETS) queue.add(packet);
+        }
+
+        @Override
+        public void turn() {
+            if (!queue.isEmpty() && network.now() >= freeAt) {
+                freeAt = network.now() + 8L * queue.element().bytes().length / kbit;
+                machine.hear(queue.remove());
+            }
+            machine.turn();
+        }
     }
 
     /** Gives a peer turns only after a packet. Thousands of idle ones would be most of the tests' time. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Link;
+import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.MembershipSync;
+import org.hollowmere.core.netdb.membership.ShortIds;
 import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.membership.rpc.SignedCall;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
@@ -27,14 +29,10 @@ class SyncFloodTest {
 
     private final VirtualNetwork network = new VirtualNetwork(12, 36, 4_000, FloodfillPolicy.NEVER);
     private int answers;
+    private int emptyAnswers;
     private long nextId;
     private int nextPort = 10_000;
-    private final Intruder attacker = new Intruder(network) {
-        @Override
-        protected void onFrame(Link link, int type, WireReader body) {
-            if (type == NetDbFrame.RETURN) answers++;
-        }
-    };
+    private final Intruder attacker = attackerIn(network);
 
     @Test
     void aSourceStartsWhileOneAddressAsksItsCardsForAllThatTheyServe() {
@@ -76,6 +74,23 @@ class SyncFloodTest {
         assertThat(answers).isBetween(1_000, 8_000);
     }
 
+    /** Ids were charged only for their bytes, so on a wide line thousands of answers a second were given, at 400 hashes each. */
+    @Test
+    void oneAddressCannotKeepARouterHashingItsTable() {
+        var wide = new VirtualNetwork(2, 1, 100_000, FloodfillPolicy.NEVER);
+        Machine router = wide.relays.getFirst();
+        var issuer = new LyingFloodfill(wide, wide.newSubnet());
+        FloodfillTable table = router.netDb().floodfills();
+        while (table.size() < 500) table.put(issuer.invent(wide.newSubnet(), true));
+        var ids = new ShortIds(new byte[ShortIds.SALT], List.of(), List.of(0L));
+        var question = new MembershipSync.Question(0, new int[FloodfillTable.BUCKETS], false, false, new byte[0], ids);
+        Link link = attackerIn(wide).dial(router);
+        for (long end = wide.now() + 2_000; wide.now() < end; wide.run(5)) {
+            for (int i = 0; i < 10; i++) link.send(PeerRpc.frame(NetDbFrame.SYNC, nextId++, question.toBytes()));
+        }
+        assertThat(emptyAnswers).as("searches for the unknown id").isBetween(100, 1_000);
+    }
+
     @Test
     void oneAddressCannotKeepARouterCheckingSignatures() {
         Machine router = network.relays.getFirst();
@@ -105,6 +120,16 @@ class SyncFloodTest {
         // Three seconds' worth, and a burst of four. Nearly half of that burst must be left.
         assertThat(router.router().status().counters().get("frames_malformed"))
                 .isBetween(1_000L, 11L * MembershipServer.CHECKS_PER_SECOND / 2);
+    }
+
+    private Intruder attackerIn(VirtualNetwork where) {
+        return new Intruder(where) {
+            @Override
+            protected void onFrame(Link link, int type, WireReader body) {
+                if (type == NetDbFrame.RETURN) answers++;
+                if (type == NetDbFrame.RETURN && body.remaining() < 24) emptyAnswers++;
+            }
+        };
     }
 
     private byte[] withForgedRouterInfo() {
