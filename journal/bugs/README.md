@@ -4,19 +4,20 @@ Written by `scripts/journal-index`.
 
 ## Open
 
+- [A drop's large backlog is read at only about 60 messages a second](backlog-is-read-slowly.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
+- [A desk is warned of a loss that did not happen](false-loss-dated-in-the-future.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [A crowd of clients that starts with a new network fills its few guards, and keeps them](first-clients-fill-their-guards.md)
-- [Founding mail hosts in a network that has just started can fail, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
+- [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
+- [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
@@ -44,6 +45,7 @@ Written by `scripts/journal-index`.
 - [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](abandon-drops-two-live-hosts.md)
 - [Uploads that a browser had left shut the SOCKS proxy for hours](abandoned-uploads-fill-the-proxy.md)
 - [A stranger could make a relay drop, delay or ignore what it had accepted](accepted-cells-dropped.md)
+- [An ack erased a repeat whose original had not been pinned](ack-erases-an-unpinned-repeat.md)
 - [One peer could fill the heap with records of ACKs](ack-records-fill-the-heap.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
 - [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
@@ -56,6 +58,7 @@ Written by `scripts/journal-index`.
 - [`adopt` dropped the changes of a spare that was 128 changes behind](adopt-takes-new-changes-for-forgotten.md)
 - [`adopt` could sign a retention that neither folder had](adopt-wrong-retention.md)
 - [A `.b32.i2p` name was not found while its owner was online](alias-denied.md)
+- [A cleaned animation kept what had been erased from it](animation-keeps-erased-pixels.md)
 - [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Every user of the machine could use SOCKS and SAM](any-user-could-use-the-proxy.md)
@@ -73,8 +76,12 @@ Written by `scripts/journal-index`.
 - [A bad sector in a partial download kept its files from ever arriving](bad-sector-stops-a-download.md)
 - [On Linux, a router took its line for nearly four times as wide](batches-reorder-trains.md)
 - [Two applications that both pipelined deadlocked](blocked-acks.md)
+- [A long bridge file lost its proxy without a word](bridge-file-cut-short.md)
+- [One address could hold all of a bridge's sessions](bridge-quota-escaped-by-moving.md)
+- [TLS tickets linked a device's calls to its bridge](bridge-tls-tickets-link-calls.md)
 - [The guide's browser command let a site go round the proxy](browser-went-round-the-proxy.md)
 - [One address could stop all cells on a link of its choice](builds-starve-a-link.md)
+- [The packages' Java lacked the old encodings of Arabic, Hebrew, Thai and Vietnamese](bundles-lack-old-encodings.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
 - [After Cancel, a tip that had arrived was called unsent](cancelled-tip-called-unsent.md)
@@ -91,6 +98,7 @@ Written by `scripts/journal-index`.
 - [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
 - [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
 - [A file that was called cleaned still named the source](cleaned-file-names-source.md)
+- [A cleaned web page or drawing kept what its owner could not see](cleaned-page-keeps-hidden-text.md)
 - [A cleaned PDF arrived without some of its letters, and nobody was told](cleaned-pdf-loses-letters.md)
 - [A cleaned video kept its location](cleaned-video-keeps-place.md)
 - [Cleaning changed a document's words, and dropped pages](cleaning-changes-content.md)
@@ -99,6 +107,7 @@ Written by `scripts/journal-index`.
 - [A waiting frame kept its closed tunnel and link in memory](closed-hops-in-memory.md)
 - [A closed destination could build tunnels for ever](closed-pool-builds.md)
 - [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
+- [Turning the optimising compiler on could hand the JVM a dead reference](compiler-gets-a-dead-reference.md)
 - [The console showed four times the line](console-overstates-the-line.md)
 - [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
 - [Four small faults of the daemon](daemon-small-things.md)
@@ -173,6 +182,7 @@ Written by `scripts/journal-index`.
 - [A router whose start had failed could go on writing, without its lock](failed-start-goes-on-writing.md)
 - [A tip with files and one receipt was shown twice after another upload had failed](failed-upload-doubles-a-tip.md)
 - [Sources were told untrue things about what the hosts had](false-absence.md)
+- [One floodfill could silence the alarm for stolen keys](false-claim-hides-a-thief.md)
 - [A letter after a long suspend was shown with a gap that was none](false-gap-after-a-suspend.md)
 - [`not_found` for an address that was online](false-not-found.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
@@ -184,6 +194,7 @@ Written by `scripts/journal-index`.
 - [Duplicated hosts confirmed the removal of a journalist, who could then read new tips](fenced-host-confirms-a-removal.md)
 - [A popular address can have too few cache nodes](few-cache-nodes.md)
 - [With half of a network up but under six relays, a restarted destination was never reached](few-relays.md)
+- [A crowd of clients that started with a new network filled its few guards, and kept them](first-clients-fill-their-guards.md)
 - [A first message was delivered twice if the receiver's time went back and the sender's did not](first-message-twice.md)
 - [Some of a router's destinations got eight tunnels, and others none](first-tunnels-lost-priority.md)
 - [Some earlier fixes had no test](fixes-without-tests.md)
@@ -199,12 +210,14 @@ Written by `scripts/journal-index`.
 - [One hostile host could hide from a source what a removed host and another had lost](forged-takeover.md)
 - [`publish` dropped a silent host that the others had forgotten](forgotten-host-dropped.md)
 - [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
+- [Founding mail hosts in a network that had just started failed, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
 - [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
 - [A full host vouched for mail that it had no room for](full-host-takes-over.md)
 - [Hosts that could not write could not be read](full-hosts-unread.md)
 - [A peer list that was dated in the future never expired](future-peer-list.md)
+- [Fuzzing started from one input of each corpus](fuzzing-started-from-one-input.md)
 - [Garbage filled the larger heap](garbage-fills-heap.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
 - [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
@@ -232,6 +245,7 @@ Written by `scripts/journal-index`.
 - [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
+- [A huge file in place of a key, a roster or a configuration exhausted the memory](huge-file-exhausts-memory.md)
 - [Idle streams kept newcomers out, and filled the heap](idle-streams.md)
 - [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
@@ -289,6 +303,7 @@ Written by `scripts/journal-index`.
 - [Lost files, and a source's full disk, were blamed on the hosts being down](lost-files-misreported.md)
 - [A site whose key file was missing silently got a new address](lost-key-new-address.md)
 - [One lost packet ended a busy tunnel](lost-lease-ends-tunnel.md)
+- [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
 - [A mailbox lost confirmed mail that was only in SQLite's log](mail-in-the-log.md)
 - [A large mailbox exhausted the heap of a Java reader](mailbox-backlog.md)
 - [A wrong wall clock made a mailbox store a key twice](mailbox-key-clock.md)
@@ -350,12 +365,14 @@ Written by `scripts/journal-index`.
 - [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
 - [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
 - [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)
+- [A paste that chose a recipient in its second line went to the last choice](paste-goes-to-the-last-choice.md)
 - [Input as people paste and save it was refused, without the cause](pasted-input-refused.md)
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
 - [A flood could end some streams before they could pay](places-taken-without-notice.md)
+- [A PNG with a negative length kept its cleaner busy for half an hour](png-chunk-of-no-bytes.md)
 - [One host could make a desk erase prekeys that tips still needed](prekeys-erased-on-one-hosts-word.md)
 - [Mail was erased before its printed copy was on the disk](printed-mail-not-synced.md)
 - [A router answered a private address](private-address-answered.md)
@@ -379,6 +396,7 @@ Written by `scripts/journal-index`.
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
 - [A refused `open` left a mailbox that kept a working one offline](refused-open-leaves-a-mailbox.md)
+- [At hosts with no room for a pin, a message and its resend still erased each other](refused-pin-loses-a-message.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
 - [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
 - [A page wiped typed text by reloading itself after a pause of its program](reload-wipes-typed-text.md)
@@ -392,6 +410,7 @@ Written by `scripts/journal-index`.
 - [After a renewal, earlier programs said that someone may be posing as the newsroom](renewal-taken-for-forgery.md)
 - [A desk could not always tell a repeated tip from one that was meant twice](repeat-cannot-be-told.md)
 - [A repeated click erased a second reply](repeated-click-erases-a-second-reply.md)
+- [With a full quota, an old list of members that came again removed a member for good](repeated-list-removes-a-member.md)
 - [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
 - [A replayed link initiation delivered frames twice](replayed-refused-zero-rtt.md)
 - [A reply did not always bear its request's id](reply-changes-the-id.md)
@@ -434,6 +453,7 @@ Written by `scripts/journal-index`.
 - [Filling addresses with streams showed which shared a router](shared-memory-links-destinations.md)
 - [An attacker in a router's own /16 could spend its shares at a relay](shared-subnet.md)
 - [With a short list, a source dialled a card that had a second role](short-card-list.md)
+- [Questions for short ids could keep a router on a wide line hashing](short-ids-cost-the-answerer.md)
 - [On a congested network, a router reset visits through SOCKS and SAM](shorter-frame-resets-visit.md)
 - [Four guards that forwarded nothing stopped a router for good](silent-guards.md)
 - [`publish` dropped a silent host that had the last copy of confirmed mail](silent-host-dropped.md)
@@ -443,6 +463,7 @@ Written by `scripts/journal-index`.
 - [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
 - [A new network took 40 s to form](slow-forming.md)
 - [A router whose round trips took just over 2 s was never reached after a restart](slow-line-has-no-time.md)
+- [On a slow line, a router never finished fetching a large table](slow-line-never-gets-the-table.md)
 - [A stall that follows another could still draw a guard](slow-link-hides-a-stall.md)
 - [The router hung up on a slow reader](slow-reader-hung-up-on.md)
 - [One slow relay kept a small network from the time](slow-relay-stops-the-clock.md)
@@ -450,6 +471,7 @@ Written by `scripts/journal-index`.
 - [An upload to a slow but steady reader was reset after five minutes](slow-upload-reset.md)
 - [Small holes that a peer could use](small-holes.md)
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
+- [SOCKS and `browse` ignored an invitation that its site had not signed](socks-ignores-a-forged-invitation.md)
 - [A source dialled every floodfill, the newsroom's own host too](source-dials-floodfills.md)
 - [A source was told to try again for a reply's file that no host had](source-not-told-of-lost-files.md)
 - [A source could not tell that a reply was lost](source-not-warned-of-lost-reply.md)
@@ -474,7 +496,9 @@ Written by `scripts/journal-index`.
 - [`publish` hid stored mail with a step that had been signed after a wrong date](step-forgets-retention.md)
 - [A reader did not learn why its mailbox had stopped](stopped-never-heard.md)
 - [A router that was stopping blamed the site](stopping-blames-site.md)
+- [A stranger could take the name of a chat's group](stranger-takes-a-groups-name.md)
 - [Floodfills told any stranger the address of each router that started](strangers-as-diallers.md)
+- [A full quota for strangers hid a member's removal, and a block lifted the quota](strangers-quota-and-groups.md)
 - [A message timed out although three later ones got through](stream-misses-last-route.md)
 - [Streams that began during an outage of the floodfills time out, while newer ones pass](streams-wait-while-newer-pass.md)
 - [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
@@ -532,6 +556,7 @@ Written by `scripts/journal-index`.
 - [`tip send` advised coming back later, and sent at once](warning-too-late.md)
 - [A relay that only watched learnt which published address writes to which](watching-endpoint.md)
 - [A link to the web in a cleaned document could name the source](web-links-name-source.md)
+- [A WebP with too few pixels was filled up with invented ones, slowly](webp-decoded-past-its-end.md)
 - [One lying gateway held back what was sent to a slow application](window-counts-the-application.md)
 - [A link's window grew for one round too many](window-overshoots.md)
 - [A source is told that no reply is waiting while one is held back](withheld-reply-called-absent.md)

@@ -11,3 +11,11 @@ Promises 4 and 5 broke, and [promise 1's time limit](outcomes-late-on-full-cores
 
 A volunteer does not share a core with twenty others, but a testnet does, and so will the run of 40,000. On full cores every process gets the same share, which is less than a floodfill needs even when calm. So nothing recovers until the others leave CPU over.
 On those machines the network's own forwarding also competes for the cores. Its part was not measured.
+
+**Traced, and cured in part.** Forwarding took 7% of the cores. [Lists of relays took half of the routers' time](../decisions/lists-in-an-outage.md), and now take 15%. After that, 350 routers that were 30% busy survived the loss of a tenth.
+446 whose busiest machine was at 62% did not survive a fifth, though they recovered 20 s after the traffic ended. [Nor did 40,000 at 71% survive a tenth](../measurements/forty-thousand-real.md#the-run).
+
+**What limits it.** Repairs need two to three times a calm network's CPU. Once cores are full, live tunnels are given up and over half of all builds are refused, so the need for repairs never falls: 68,000 builds a second went on to the end, where 3,000 are usual.
+
+Slower gossip while neighbours are late was tried again, on 208 simulated routers with 27 floodfills, at 33 and at 37 to a core. It cut the directory's bytes to a third, but 92% and 99% of messages still failed, where all had. It was not kept.
+The next thing to try is to give up no tunnel, and build none that can wait, while most neighbours are late.

@@ -1,12 +1,14 @@
-# A crowd of clients that starts with a new network fills its few guards, and keeps them
+# A crowd of clients that started with a new network filled its few guards, and kept them
 
     Findings: new
-    Status: open
-    Test: none
+    Status: fixed
+    Test: FirstClientsTest
 
-**Shown once**, by the first run of [`million`](../measurements/million.md) with 5,200 routers: 87% of builds were refused, and 1,297 messages timed out. Clients that start while only the floodfills are listed draw those as guards,
-and leave one that refuses only after a day.
+**How it showed.** In the first run of [`million`](../measurements/million.md) with 5,200 routers, 87% of builds were refused, and 1,297 messages timed out. Clients that started while only the floodfills were listed drew those as guards,
+and would leave one that refused only after a day.
 
-The router was not changed. "Let a scenario's devices join a network that has formed" moved the clients' start instead, so no scenario shows it now. To see it, let `Planner.isOneOfManyDevices` be true only for sleepers.
+At first the scenario was changed, and not the router: "Let a scenario's devices join a network that has formed" moved the clients' start. That is undone, so they start in the first two seconds again.
 
-Leaving a full guard sooner would let an attacker force new draws. A client could instead keep its guards provisional while the list of relays is still growing fast.
+**Fix.** [A guard that was drawn in a network's first two minutes is dropped](../decisions/guards-of-a-new-network.md) once twice as many relays are listed. One honest floodfill's date shows that a network is older, so withholding lists causes no draw.
+
+**What is left.** A client keeps its guards if it drew them in a network that had been small for over two minutes, however much that grows later. If they are all full, it has two reserves from its next start, and new guards after a day.

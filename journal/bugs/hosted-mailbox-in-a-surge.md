@@ -22,3 +22,23 @@ One case was traced, on a draft of the next admission: two such writes had no an
 
 **Since then** the first has been built, and [a burst no longer stalls](../decisions/conversations-before-transfers.md#long-messages-in-a-busy-network) (`TransferPacingTest`). What is left of R45 is in [the other bug](surge-fails-ordinary-messages.md#traced-and-mostly-cured).
 A destination that sends nothing but long messages, as the sender of a large drop does, still waits while queues are being reported.
+
+## A restart with an empty disk
+
+It [had taken 46 and 48 s](surge-fails-ordinary-messages.md#traced-and-mostly-cured), which breaks promise 4. By the code, a congested router starts one stream to an unanswered peer at a time, and the mailbox asked for three to each host at once. So the one that new mail needs could come last.
+It now opens only that one until the hosts have answered, and its first pages come from one host. That costs a reader one round trip after a start. `HostedMailTest` counts the streams and the copies.
+
+| seed | code | slowest of 12 restarts, s | R45 |
+| --- | --- | --- | --- |
+| 91001 | with that cure, among other plans | 21.3 | **51 of 2,675** |
+| 91001 | the same with quicker hosts and a trace, on four cores | 14.5 | kept |
+| 91001 | and the cure below | 16.8 | kept |
+
+The slow restart showed in two of eight earlier runs, and was never traced. So three good runs of one seed make the cause likely, and do not prove it. In the trace, tunnels took 3 s, and two hosts had answered after 6 to 10 s.
+
+## A burst behind its first message
+
+All 51 went to one mailbox, and each stream failed at its second message. The first is stored alone, and the rest wait for it. For 29 of them that made 19 kB, and so a long write: on streams that had yet to be opened, and as a transfer.
+While round trips are doubled, up to 48 KiB of one stream now go as several short writes.
+
+The other streams were too short for that to be their cause. Their mailbox confirmed nothing for 21 s, and later for 13, while the plain address beside it nearly stopped too. Without the 29, R45 would have been kept. The bug stays open, since that stall is not cured, and one run says little.

@@ -1,8 +1,8 @@
 # A busy mail host that is short of CPU takes minutes to catch up
 
     Findings: new
-    Status: open
-    Test: verify/harness/run drops five
+    Status: fixed
+    Test: CatchingUpTest, verify/harness/run drops five
 
 R83 allows two minutes, and broke at d0ffd619, with seed 82001. The cores were full, and the machine's hypervisor took two fifths of their time.
 
@@ -25,3 +25,15 @@ A few thread dumps suggest two causes. Neither has been tested.
 A cure for the second would stop at the place that the donor's log had reached when the round began. That changes [the argument for catching up](../../docs/protocol/store.md#catching-up), so its model must change first.
 
 At 635b8825, with seed 83001, empty hosts took 109 to 157 s in `two`, and one with its own disk 62 s. No message failed. In `chat` they took 66 and 108 s, and under the lighter load of `five-apart` 32 to 48 s.
+
+## Fixed
+
+[The decision](../decisions/catching-up-under-load.md) has the causes, of which the second guess above had only the moving end right. With the cure, `five` kept every rule with seed 91001, under 33,597 messages.
+
+| the host's disk | it served after, s |
+| --- | --- |
+| its own | 41, and 48 when two were killed |
+| 15 s old | 32 and 38 |
+| empty | 36, and 63 and 70 for new hosts |
+
+That is one run. The hypervisor took far less of the cores than in the first table, and neither the old code nor `chat` and `two` were run beside it. So it does not show what each change gains.

@@ -153,3 +153,10 @@ At ccc01354 (seed 52201), which has every cure above, **all eight took 57 to 70 
 
 **And quicker again.** With [the pacer making up for every late turn, and the cap on shedding](real-outage-is-slow.md), the slowest of 16 restarts on that seed took 25.7 s, in one run on a busy machine.
 With [lateness](../decisions/lateness.md) too, the first eight draws of `scenarios/open/starved.json` take 16 to 26 s, where 25 would pass. So one in eight still misses.
+
+## Where the test stands
+
+On 2027-01-08, before the last changes to repairs and to relay lists, its first thirteen draws gave these times for the slowest of 40 addresses, where 25 s would pass:
+26.3 with an 80th of a core, and then 18.7, 24.4, 24.2, 23.5, 19.4, 23.0, 28.6, 29.2, 22.2, 28.9, 25.4 and 18.1. So **five of thirteen miss**, by up to 4.2 s. The median address takes 12 to 15 s, or 18 with an 80th.
+
+In each miss the restarted router had published within 4 to 11 s. The sender's lookup and delivery then took 16 to 24 s, among full relays. So what is left in the simulator is the sender's side, and not the start. No cure was tried.

@@ -20,4 +20,4 @@ A mailbox's own parcels were safe, since a keyed one is pinned while another can
 | Pinning every keyed letter before it is shown | It adds a round trip to all of a chat's mail. Showing the other copy after a restart is harmless |
 | Pinning only when the repeat is the older one | A pin that reached one host could turn up after a run that had not seen it had erased the pinned letter. The later pin must win, so that run needs one too |
 
-As with other pins, mail is still read if the hosts refuse the pin for lack of room.
+As with other pins, mail is still read if the hosts refuse the pin for lack of room. [The repeat then stays](refused-pin-loses-a-message.md).

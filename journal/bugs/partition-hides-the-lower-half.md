@@ -20,3 +20,10 @@ To forget the witness would [let it see the call](earlier-visit-dates-a-call.md)
 **Test.** `evenIfThatHidAllButOneOfTheLowerHalf` hides the lowest five of twelve relays for 45 s, and starts eight desks again two minutes later.
 
 **On real processes.** At ccc01354, `load3` with seed 52202 broke T17: a desk's last listing, a new process that began after the faults had ended, said that there is no safe way. It is filed here by that sentence alone, and [may have another cause](founding-finds-no-safe-way.md).
+
+**A second cause, which is the one in `crowd`.** The harness's cut is not random: it always parts the odd relays from the even ones, at fixed addresses. One side keeps ranks 2, 5, 8, 9, 11, 12 and 13 of the fourteen, so two in the lower half, which should be enough.
+But while a desk finds out who is hidden, its builds fail at hidden hops, and each counts against the guard. At six failures a guard no longer counts as one of the two (`GuardSet.MAX_FAILURES_OF_FEWEST`), and rank 8 is drawn.
+`HalvedNetworkTest` makes that cut for 20 s in virtual time. Six of twelve desks were refused two minutes later, and there were six such draws. At each, one guard had 8 to 14.5 failures, and the other 2 at most. So the 1.5% above is too low.
+
+It was not mended. Drawing the third only when *both* fail would have prevented those six draws. But the one that fails more is skipped, so hostile middle hops could then leave a desk with a single guard.
+A safer cure may be to take back a guard's failure once the hop that it reported has proved dead by another route.

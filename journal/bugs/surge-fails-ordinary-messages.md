@@ -47,3 +47,19 @@ The old code was not run on so few cores that day, so the rows do not compare we
 - **The restart of 48 s breaks promise 4.** It was a mailbox with an empty disk. That run had no trace, but in the next row's, such a mailbox sent each of its first writes as a request of its own, since none had been answered yet. They now share one.
   It also opens nine streams at once, and reads the same two pages of 12 kB from all three hosts. That is left.
   **It was no cure:** one took 45.7 s in the last row, which the judge's margin for its own stalls let pass. A plain address beside it took 25 s. Whether the new windows add to these times is not known.
+
+## After the changes to transfers
+
+Real processes, with [those changes](../decisions/a-transfers-first-seconds.md), on two cores for each network. These are all the runs, and each seed was new.
+
+| seed | R45, and its cases | slowest restart, s | |
+| --- | --- | --- | --- |
+| 74001 | kept, 2,152 | 14 | |
+| 74002 | kept, 3,262 | 27 | |
+| 74003 | kept, 2,607 | 28 | `./check` shared the cores |
+| 74004 | kept, 2,818 | 33 | likewise |
+| 74005 | kept, 2,983 | **56.6** | the harness measured no stall of its own |
+| 74006 | kept, 2,976 | 19 | |
+
+**Seed 74005 breaks promise 4** (R42), and no other rule was broken. It was a mailbox again, though the code had [the first cure for that](hosted-mailbox-in-a-surge.md#a-restart-with-an-empty-disk).
+The plain address on the same router had a message after 9 s. It was also the only one of the six runs in which messages failed with `mailbox_unavailable`, 55 of them. It was not traced, so the changes to transfers are not ruled out.

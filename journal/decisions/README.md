@@ -3,16 +3,20 @@
 Written by `scripts/journal-index`.
 
 - [A hundred thousand streams to one address](a-hundred-thousand-streams.md)
+- [Where a source's start goes](a-sources-start.md)
+- [A transfer's first seconds](a-transfers-first-seconds.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
 - [A busy relay: fewer passes of the cipher, and runs for the kernel](busy-relay.md)
 - [Capacity counts for more only where a liar gains no end](capacity-weights.md)
+- [Catching up while mail arrives](catching-up-under-load.md)
 - [Cell sizes](cell-sizes.md)
 - [Lines that change](changing-lines.md)
 - [A messenger on drops](chat.md)
 - [`./check` runs named steps](check-in-steps.md)
 - [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
+- [The optimising compiler, once a router is busy](compiler-on-demand.md)
 - [Congestion control above the links](congestion-control.md)
 - [Conversations before transfers, on real processes](conversations-before-transfers.md)
 - [A crowd of strangers](crowds.md)
@@ -28,6 +32,7 @@ Written by `scripts/journal-index`.
 - [One session for each stream, behind a masked header](garlic-sessions.md)
 - [A conversation beside a flood of openings](gateway-turns.md)
 - [Gossip by ids, and one fetch at a start](gossip-by-ids.md)
+- [The guards of a new network](guards-of-a-new-network.md)
 - [Hosted mail on a thin line](hosted-mail-on-a-thin-line.md)
 - [Hostile neighbours, and a relay that took a jam for idleness](hostile-neighbours.md)
 - [Invalid keys, and retry loops that keep a dead choice](invalid-keys.md)
@@ -37,11 +42,13 @@ Written by `scripts/journal-index`.
 - [A history that is small enough to keep, carry and check](lab-history.md)
 - [Real lines in the lab](lab-real-lines.md)
 - [Doing less when everybody is late](lateness.md)
+- [Leaving dead and narrowed relays sooner](leaving-bad-relays-sooner.md)
 - [Acks, keepalives, dead neighbours and roaming](link-acks-and-liveness.md)
 - [A link's loss detection and window, on real lines](link-congestion-control.md)
 - [Frames before the handshake is answered](link-early-frames.md)
 - [Paying for dials to strangers](link-postage.md)
 - [How a link repairs losses, backs off and gives up](link-repair-and-congestion.md)
+- [Lists of relays took half of the CPU in an outage](lists-in-an-outage.md)
 - [Mailboxes under real power loss](mailbox-power-loss.md)
 - [Mailboxes on the store](mailboxes-on-the-store.md)
 - [Many drops at three hosts](many-drops-at-a-host.md)
@@ -96,6 +103,7 @@ Written by `scripts/journal-index`.
 - [One address on several routers](slots.md)
 - [Receipts on a narrow line](smaller-receipts.md)
 - [Handing messages over: the application socket and mailboxes](socket-and-mailboxes.md)
+- [Sorting a refused change](sorting-a-refused-change.md)
 - [Stale leases](stale-leases.md)
 - [Admission that cannot shut a peer out](stream-admission.md)
 - [Transfers, busy gateways and overload](stream-congestion.md)

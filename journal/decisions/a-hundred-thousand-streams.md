@@ -39,9 +39,32 @@ Two cheaper orders lost on paper. Plain LRU lets one busy peer push out everybod
 
 "Refuse newcomers when full" and "squatters must not keep newcomers out" conflict, and the second has tests and a history. They are told apart by what the newcomer's address holds already.
 From 7/8 of the places, a peer with over a 256th of them is refused in one round trip, and nothing is ended. Anyone else gets in for nothing until 15/16, and after that by the sale, as before.
-So a crowd of different addresses at the very limit still ends the streams of those who do not pay. That is meant: it cannot be told from a flood. A site's sockets follow the same rule.
+A site's sockets follow the same rule.
 
-The first version refused such peers at a small destination too, when larger ones had filled the pool, and the larger never gave way. `IdleStreamsTest` caught that.
+### An honest crowd outbid itself
+
+The sale's notices go out twice as fast as places are sold, so the price rises for as long as over half are paid. That is what defeats a flood, but it treats a crowd alike:
+one newcomer who keeps asking makes the holders raise the price until they cannot pay it themselves. In `SoldOutTest`, with about 17,000 honest holders, 20 newcomers ended 20 streams.
+
+| option | verdict |
+| --- | --- |
+| Refuse everyone at the limit | Whoever fills the table once keeps it for nothing. `PlaceRenewalTest` forbids it |
+| End only the streams of a peer that has many, and else refuse | The same, since addresses are free |
+| Never sell the oldest seven eighths, as Bitcoin keeps its oldest peers | A slow flood gets those too, and then pays an eighth as much. Nobody is refused sooner |
+| A ceiling of 18 bits for every renewal | At an address with 4,000 places, 13 cores would keep all newcomers out |
+| **A ceiling at which all renewals together cost 2²⁹ to 2³⁰ hashes a second** | Chosen |
+
+That sum is about what outbidding every newcomer cost at `179b17f6`, whose addresses had 4,000 places. There the ceiling is 23 bits, and nothing changes. With 120,000 places it is 18, which takes a holder 0.6 s of its ten.
+While holders pay the ceiling, a newcomer is refused as soon as its own stamp arrives. The same test now ends no stream. With stamps that took their mean time, 279 of 300 newcomers in a minute had been refused by its end, about 3 s after asking at 20 bits, and one got the last place.
+
+**The price.** Keeping newcomers out of an address with 120,000 places cost a flood 30 times as much without the ceiling. No design avoids that trade: a flood that must pay more for each place than an honest holder can also ends that holder's stream.
+
+**So "refused at once, and nothing is ended" holds only for a crowd that renews, at an address with some 60,000 places or more.** A fresh address still ends a stream that has not been used for ten minutes, one whose peer cannot pay for all that it holds,
+and one of a peer with over a sixteenth of the places. Those are what one who fills the table looks like. The first newcomers of a sale also wait until the price has risen, about ten seconds. None of this was run on real processes.
+
+### A mistake
+
+The first version refused peers that have many at a small destination too, when larger ones had filled the pool, and the larger never gave way. `IdleStreamsTest` caught that.
 
 ## Idle streams are parked
 
@@ -67,5 +90,27 @@ With 5 s, the slower pace and [a cheaper choice of routes](one-address-under-loa
 | a router just after a testnet has formed | 38 MB of PSS |
 
 **What is left.** A full collection of 100,000 streams stopped the router for up to 2.6 s, on full cores. There are about five while the heap grows, and then one whenever it has grown by a quarter, or once an hour. Young ones take up to 0.1 s.
-A stream that has carried messages both ways keeps about 3.8 kB, with the socket's state. A machine or cgroup of 1 GB gives a heap of 768 MiB, and so 25,000 streams in a shared pool. By arithmetic it gives 13,000 for each of three addresses, or 55,000 with `--max-addresses 1`:
-100,000 fit in 1 GB of memory, but the router allows them only on a machine of about 2.5 GB, or 4 GB with three addresses, since all its bounds must fit together.
+A stream that has carried messages both ways keeps about 3.8 kB, with the socket's state.
+
+## On a machine of 1 GB
+
+It has a heap of 768 MiB, in which the plan gave a destination 25,000 streams, although 100,000 fit. They need 393 MiB of places, and all other bounds together take 355 of the 614 that may be live.
+
+| option | by arithmetic |
+| --- | --- |
+| Give one destination all that the other bounds leave | 77,000 |
+| That, with 85% of the machine for the heap | 98,000, and nothing for transfers or the system |
+| Halve a stream | A histogram shows about a hundred objects, of which byte arrays and object arrays have 14% each, and no other class over 6%. It would be a rewrite |
+| One large part, and two small ones, for a hidden router's three addresses | 63,000, and a part's size would tell which address was opened first |
+| **Lend streams the heap that is empty, and end them when it is wanted** | Chosen: 117,000 |
+
+The daemon reports the live heap after each full collection, and forces one when under a tenth is free. Above four fifths, the loan shrinks by the excess. So a second kind of flood can end a crowd's borrowed streams, where before they were never let in.
+With `-XX:MaxRAM=1g` for every router of a testnet, 100,000 streams opened and answered, and none was ended, in 588 MiB resident.
+
+Giving back was run once, with a heap of 480 MB and 45,000 streams, while an agent in the router took 240 MB in about 7 s. The router ended 9,600 streams, went on serving, and settled with 81% of its old generation live.
+**But most of those peers were not told**, probably since so many ended streams cannot linger until their ENDs have left. Their next message failed with `timeout` after 52 s.
+
+**A router that hides its addresses gains nothing, and that is the default.** A loan is shared, so filling one address would show at the next, which is what [the fixed parts](../bugs/visitors-share-memory.md) prevent. Three parts of 393 MiB do not fit.
+On 1 GB such a router has 13,000 streams for each of three addresses, or 55,000 with `--max-addresses 1`. It has 100,000 on 4 GB, or with `--max-addresses 0` or `--public-location`.
+
+**Where the code is.** What this entry gained after bac96f4a describes commit 3fd9f7bd, whose speed work was [left out of the tree](../decisions/sorting-a-refused-change.md).

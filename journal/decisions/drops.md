@@ -91,3 +91,6 @@ Strangers' responses share 2 MiB at a host, and the stream that held most was en
 Each is one run, and other work on the router lies between them. The first block is also what a router's first contact in ten minutes costs. The busiest drop got about three letters a second. Of 87 messages, the p99 is the slowest.
 
 A first contact spent a median of 601 ms on tunnels, 1,046 on the lookup and the card, 23 on sealing and postage, and 805 on the write. A card in the address would save a round trip, and make it 2,250 characters long.
+
+**Without a spare caller the target of 3.5 s is still missed.** A later run had the spare switched off, on four cores that other work kept full. Of 87 first messages the median was stored in 2,889 ms, nine in ten in 3,291, and the slowest in 3,766. Further ones took 890, and 1,224 at the p99.
+The limit is four round trips in a row: tunnels, the lookup, the card and the write. Only two can go. The card could be in the address. Or every router could always keep a spare, for four more tunnels on each idle one.

@@ -1,7 +1,7 @@
 # Transfers at the speed of the line
 
 2027-01-08. *Simulated* means `lab transfers scenarios/transfers/internet.json --simulated`, and *real* the same without that option. The senders have 100 Mbit/s, and times are medians in seconds.
-*Old* is the tree just after [the one controller](one-controller.md) was merged.
+*Old* is the tree just after [the one controller](one-controller.md) was merged. [A later entry](a-transfers-first-seconds.md) has newer figures.
 
 ## The problem
 
@@ -102,3 +102,5 @@ A sender that is fast enough to be offered a loan also sees when others hold one
 - **Replying early to every SOCKS request** would turn each "connection refused" into a reset.
 
 These were switches of a few lines, and were not committed.
+
+**Where the code is.** What this entry gained after bac96f4a describes commit 3fd9f7bd, whose speed work was [left out of the tree](../decisions/sorting-a-refused-change.md).

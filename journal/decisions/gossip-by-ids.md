@@ -45,7 +45,7 @@ The lists are short in both runs. Full ones would add under 2 MB a day, by arith
 
 ## Why a start is still slow
 
-Not known. The guess was that sources waited 2.5 s for a wide sample, since the first run had few plain relays. The second had more, and gained only 0.3 s. By reading, five steps follow each other:
+[It has since been traced, and shortened](a-sources-start.md). At the time it was not known. The guess was that sources waited 2.5 s for a wide sample, since the first run had few plain relays. The second had more, and gained only 0.3 s. By reading, five steps follow each other:
 the download, a fetch of what a voter has and the proxy lacked, the witnesses and lists, a fetch from a witness, and the first builds. Time them first. A witness's fetch only tells an update from a removal, and could go.
 
 ## Options that lost, all on paper
@@ -69,3 +69,14 @@ the download, a fetch of what a voter has and the proxy lacked, the witnesses an
 
 A table of under 256 answers with whole buckets, as before. `./hollowmere sim --explore --unlisted --seed 49000 --seeds 120`, which draws 12 to 40 routers, failed no seed before or after all the changes to membership.
 Of about 215 restarts none took over 20 s, and joining took 2.6 s at the median and 8.0 s at worst, both times. `scenarios/restart.json --routers 60 --seed 49500 --seeds 4`, run only afterwards, lost none of 80,401 messages, and its slowest restart took 8.8 s.
+
+After the changes to [first guards](guards-of-a-new-network.md), [starts](a-sources-start.md) and [catching up](sleeping-devices.md#a-call-traced), on new seeds. That was at e211d9a3, where an errand did not wait for its first echo:
+
+| `./hollowmere sim --explore --seeds 150` | seeds failed | restarts | seeds with one over 20 s, and 25 s | joining: median, worst |
+| --- | --- | --- | --- | --- |
+| `--unlisted --seed 49100000` | 0 | 281 | 1, 0 | 2.6 s, 8.0 s |
+| `--seed 49200000` | 0 | 261 | 0, 0 | 2.6 s, 8.1 s |
+
+With no floodfill configured, `sim scenarios/defaults.json --routers 600 --duration 150 --seed 4903` failed none of 61,688 messages and had no build refused. Its p99 was 1,525 ms, or 0.98 times the floor.
+
+**Where the code is.** What this entry gained after bac96f4a describes commit 3fd9f7bd, whose speed work was [left out of the tree](../decisions/sorting-a-refused-change.md).

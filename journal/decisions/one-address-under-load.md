@@ -56,7 +56,7 @@ Simulated, `sim scenarios/four-slots.json --crypto stand-in` confirmed all of 91
 
 ### Turning the compiler on later
 
-All lost on paper.
+All these lost on paper. [Another way was found later](compiler-on-demand.md), and has the figures for the options that ship.
 
 | option | why not |
 | --- | --- |
@@ -92,3 +92,5 @@ Together they cut the late messages from 2,126 to 1,641 on the same code; on the
 Its backlog drains slowly, since the address takes 10,500 messages a second and is offered 9,000.
 
 What is left to try: session inits for the full gateways queue in their senders' own outbound tunnels, and hold up the lookup and the retry. And a gateway could name the new leases in its NACK, which would save the lookup.
+
+**Where the code is.** What this entry gained after bac96f4a describes commit 3fd9f7bd, whose speed work was [left out of the tree](../decisions/sorting-a-refused-change.md).

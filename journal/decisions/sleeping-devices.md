@@ -61,3 +61,31 @@ Adding the parts above had predicted 125 kB. The directory is half of what is re
 
 **5 MB a day is out of this design's reach.** That is 52 kB a call, and tunnels, three lookups and three handshakes with hosts take more by themselves. Comparing the table at every second call would save only 10.
 What could be tried next: ask two hosts and hedge with the third, and resume a session with a host, so that its prekey need not be fetched.
+
+## A call, traced
+
+**A device now costs about 12.3 MB a day in that scenario once churn has reached it, and so still misses the target.** Over a whole run of 2,700 s the report says 11.5, which includes the cheap first calls. These runs used [a shortcut](a-sources-start.md#how-it-was-measured) for the floodfills' gossip. On the old code that gave 173 kB a call, where the whole simulator gave 170.
+
+| kB a call | before, 32 calls | after, 128 |
+| --- | --- | --- |
+| comparisons of the table | 25.5 | 11.2 |
+| new router infos; 90 take 13.7 | 23.4 | 14.7 |
+| verifiers | 14.7 | 5.8 |
+| lists of relays | 1.7 | 1.6 |
+| all else: tunnels, lookups, polls, the time, and every header | 108 | 95 |
+| in all | 173 | 128.5 |
+
+The excess was overlap. An answer stops after 400 entries, and the rest was left to hurried rounds, which began before the last had been verified. A round that had not finished counted as silent, so the next asked four peers. The cross-check ran beside them.
+Now the router asks for the remaining buckets at once, hurries no round, and cross-checks 7 s later. Those were not measured apart. `FullTableTest` had missed it because its round trip was 50 ms. Progress of gossip also sent a second batch of pings in a third of the calls.
+The whole simulator, stopped after 910 s of churn, gave 124 kB for its last 20 calls.
+
+**The real figure would be higher.** With 22,000 relays three lists take 12 kB, which makes 13.3 MB a day by arithmetic. Two builds a call already meet a dead hop, and no run was long enough to show where that ends.
+
+A call takes 83 kB when nothing has changed, and the table's changes take at least 14 more. What remains are trades, each measured on part of the devices of one run:
+
+| option | saves | why not |
+| --- | --- | --- |
+| A device's new destinations send no second copies of first messages, and no third lookup | 17 kB, which would about meet the target | Its table is 4% dead when it looks the hosts up, and waking has only 0.4 s to spare of its 5 s. The effect on that p99 was not measured. Doing it only in scheduled calls would show which calls the user caused |
+| Four tunnels in place of eight | 8 kB | Guards could tell a call that sends a letter from one that does not |
+
+**Where the code is.** What this entry gained after bac96f4a describes commit 3fd9f7bd, whose speed work was [left out of the tree](../decisions/sorting-a-refused-change.md).

@@ -1,6 +1,6 @@
 # The tail in outages
 
-**The faults below are mended. The options are not in the tree, apart from the cap on shedding, and nor is [a second version of them](#a-second-version).** Their first code is `e7c05366^..8f61c1f4`, and "kept" in the tables means kept there.
+**The faults below are mended. The first version of the options is not in the tree, apart from the cap on shedding. Most of [the second](#a-second-version) was [applied later](leaving-bad-relays-sooner.md).** Their first code is `e7c05366^..8f61c1f4`, and "kept" in the tables means kept there.
 It was not applied. A hostile hop that stalled a tunnel would have drawn two to five new middle hops, and a third published tunnel [can date an address's traffic](../bugs/leases-date-a-transfer.md).
 
 2027-01-08. Simulated with stand-in cryptography.
@@ -164,3 +164,5 @@ That suggests that the target is met at 100 routers, but the short form has less
 - A narrowed floodfill stays saturated, and drops forwarded lookups without a word.
 - A sender polls for a new lease set. A floodfill that held the request until the next version would save about a round trip, and most of those lookups.
 - A router that has narrowed and still relays is the sender of a fifth of the slow messages.
+
+**Where the code is.** What this entry gained after bac96f4a describes commit 3fd9f7bd, whose speed work was [left out of the tree](../decisions/sorting-a-refused-change.md).

@@ -120,3 +120,27 @@ Tor takes 8, and sends 52 packets a second where we send 62. So what is left is 
 The next step is code compiled ahead of time with profiles, and laid out by them.
 
 Of the 3 MB of memory, 1.2 are the indexes of the jars that have been added since, which the class loader opens at its first miss. The rest was not traced.
+
+## Huge pages for the code alone
+
+`UseTransparentHugePages` costs 5 MB because it rounds every region up. `MADV_COLLAPSE` on what is already mapped does not. Three groups of ten real routers were measured for 25 s before and after it was applied from outside, once:
+
+| | the router's thread, µs a wake-up | PSS |
+| --- | --- | --- |
+| nothing | 306, then 304 | |
+| **compiled code** | 304, then 279 | 0.8 MB more |
+| code and the heap | 321, then 297 | 0.9 MB more |
+
+So the code alone gains 7%, and `HugeCodePages` does that. Two more options were tried in two runs: inlining more (`C1MaxInlineSize=50`, `C1InlineStackLimit=15`), and `CompileThresholdScaling=0.2`. Neither gained beyond the noise, and each took 2 MB.
+
+**The target is still missed.** [Having the optimising compiler at hand](compiler-on-demand.md#a-quiet-router) costs about 5%, so by arithmetic the CPU is now about 2.25 times Tor's. A run of 100 routers of each on four cores overloaded them, and measured nothing. A single cell's cost was not measured again, and nothing here should change it much.
+
+What is left, of the router's thread in twelve such routers, by async-profiler:
+
+| handling packets | timers and the end of a turn | waiting in `epoll` | sending | deferred acks | the selector | the second socket's `recvmmsg` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 26% | 21% | 13% | 13% | 9% | about 5% | 4% |
+
+Removing the last two entirely would give about twice Tor's. libsodium's own code is 4%, and no Java method has over 1.5%. Reaching 1.5 needs a third off all of it.
+
+**Where the code is.** What this entry gained after bac96f4a describes commit 3fd9f7bd, whose speed work was [left out of the tree](../decisions/sorting-a-refused-change.md).

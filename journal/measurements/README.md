@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 - [Against `first-working`: a tie](against-first-working.md)
 - [Against i2pd and Tor](against-i2pd-and-tor.md)
+- [`50aeddb2` against two earlier releases, Tor and i2pd](against-releases-and-peers.md)
 - [One busy machine](busy-machine.md)
 - [What real lines and the calm search found](calm-search.md)
 - [What the fixes after `557cbaf4` cost](cost-of-the-fixes.md)
@@ -23,4 +24,5 @@ Written by `scripts/journal-index`.
 - [Every scenario, after the redesign of traffic control](scenarios-after-the-redesign.md)
 - [What the fault search has found](sim-fault-search.md)
 - [A small network on real processes](small-network-on-real-processes.md)
+- [The store against its targets](the-store-against-its-targets.md)
 - [Copies, repair, renewals and liveness: what each costs and buys](trade-offs.md)

@@ -28,6 +28,9 @@ The CPU's profile is flat, at 18 µs a packet. The directory's merging of relay 
 **The prediction**, for `./hollowmere sim scenarios/everyday.json` on 32 idle cores and 125 GB, which has not been run: 55 to 65 GB live, 70 at the start, 4 to 5 billion packets, and 50 to 75 minutes, of which full collections take 10 to 20.
 So it should fit, and may miss the hour.
 
+**A shorter run was made,** with 240 s of traffic and the death of a tenth. [Its results](forty-thousand-real.md#the-run) stand beside the real run's. It took 33 minutes on 24 cores, with 56 to 64 GB live after full collections, and 100 GB resident.
+A first try had been slower, since [half of its time went to merging lists](../decisions/lists-in-an-outage.md). A calm second of traffic now takes 3 s on 24 cores, so the whole scenario would take about 55 minutes on 32. That is arithmetic, and was not run.
+
 ## `million`
 
 Each router of `everyday` has 22.5 devices that sleep, and 2.5 that stay connected. At the start of the traffic every sleeper's wall clock jumps by a night, so each fetches the directory anew at its next call, with three letters on average.
@@ -55,5 +58,11 @@ Four times the network costs no kind of router four times as much. But costs do 
 It had been drawn as a guard unusually often in the network's first seconds. That those minutes are when the first tunnels are replaced together is a guess. Sleepers hold 5% of the tunnels. The connected devices hold a third, since a router with one destination keeps four spares.
 
 **A first run at 5,200 failed: 87% of builds were refused, and 1,297 messages timed out.** Its connected devices started in the network's first two seconds, when only the twelve floodfills were listed.
-They drew those as guards and filled them. A `--client` leaves a guard that refuses only after a day, so some never had a tunnel, and tried twice a second throughout. Devices now join a network that has formed, as real ones do.
-The router is unchanged, so a crowd of clients that is started with a new network would still meet this.
+They drew those as guards and filled them. A `--client` leaves a guard that refuses only after a day, so some never had a tunnel, and tried twice a second throughout. In the runs above, devices therefore joined a network that had formed.
+
+## With the first guards mended
+
+Both had one cause, [the guards of a new network](../decisions/guards-of-a-new-network.md). The connected devices start in the first two seconds again. `./hollowmere sim scenarios/million.json --routers 5200`, with the same seed, then failed none of 149,445 messages, and had no violation.
+**216 of 64,350 builds were refused, or 0.34%.** The p99 was 0.88 times the floor, and that from waking to the mail 3.6 s. The other sizes were not run again.
+
+The warm-up is not counted, and is overloaded: all 4,500 sleepers make their first call within two minutes. Eight destinations had no tunnels by its end. The one that was looked into was a sleeper whose builds were refused, and which had tunnels at its next call.

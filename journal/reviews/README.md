@@ -5,6 +5,7 @@ Written by `scripts/journal-index`.
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The audit's plans, changes and runs](audit-runs.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
+- [Tests changed for a busy address](changed-tests-busy-address.md)
 - [Tests that changed when mat2 was replaced](changed-tests-cleaning.md)
 - [The tests of sources and desks that changed with the store](changed-tests-clients-on-the-store.md)
 - [Tests that changed with the congestion controller and the room for crowds](changed-tests-controller.md)
@@ -31,6 +32,7 @@ Written by `scripts/journal-index`.
 - [Changed tests of streams, checked by someone else](changed-tests-streams.md)
 - [Tests that changed with the cures for surges](changed-tests-surges.md)
 - [Changed tests: time, floodfills and reachability](changed-tests-time.md)
+- [Tests changed for a transfer's first seconds](changed-tests-transfer-start.md)
 - [Tests that changed with fast transfers](changed-tests-transfers.md)
 - [The tests of tunnels and guards that changed after `557cbaf4`](changed-tests-tunnels.md)
 - [Tests changed with the bridges' recovery and the routers' upkeep](changed-tests-upkeep.md)
@@ -42,6 +44,7 @@ Written by `scripts/journal-index`.
 - [Tests that could fail now and then](flaky-tests.md)
 - [Another attempt to silence a router from one machine](floods-second-attempt.md)
 - [A third attempt to stop or silence a router](floods-third-attempt.md)
+- [Every guide, followed by a newcomer](guides-followed.md)
 - [Internal reviews of the protocol and the newsroom](internal-reviews.md)
 - [The newsroom's first checker, and its runs](newsroom-rounds.md)
 - [A second reading of the harness, and of four disputed rows](one-harness-second-reading.md)
@@ -49,9 +52,14 @@ Written by `scripts/journal-index`.
 - [The promise checkers' special plans, and how their rules changed](promise-checkers.md)
 - [Checks of every promise, on real processes](promise-checks.md)
 - [A second reader](second-reader.md)
+- [A second reading of bridges, cleaning and the new parsers](second-reading-of-bridges-and-parsers.md)
 - [A second reading of drops, sleep and the chat](second-reading-of-drops-and-chat.md)
 - [A second reading of slots, private sites and the cures for overload](second-reading-of-slots.md)
 - [A second reading of the congestion controller](second-reading-of-the-controller.md)
+- [A second reading of the final commits](second-reading-of-the-final-commits.md)
+- [A second reading of what two readings left, and of the last changes](second-reading-of-the-last-changes.md)
+- [A second reading of the readers' own fixes](second-reading-of-the-readers-fixes.md)
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
+- [Upgrades from the releases, by hand and by test](upgrades-by-hand.md)

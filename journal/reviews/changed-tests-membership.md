@@ -14,3 +14,7 @@
 | `ReachabilityCheckTest`, `OverlappingListsTest`, `MemoryPlanTest`, `LayeringTest` | A lambda in place of a number, a constant's and a class's new names, and the new packages | Only names and signatures changed. Several tests moved into subpackages with their classes |
 | `SimulationTest.everyScenarioKeepsThePromises` | No longer runs the new `devices`, which moved to `scenarios/cost/` | That scenario sends no messages, on purpose, and the test needs some. `eachKindOfRouterRunsWithNoConfiguredFloodfillAndHasItsCostReported` runs it with traffic, and checks every promise |
 | `FewRelaysTest.aRestartedDestinationIsReachedInTime` | The first message may fail, once and only with `peer_restarted`. A second must then be delivered, within the same 45 s of the restart | It failed on six of eight seeds before these changes, and on seven after. A lookup may return the old run's lease set for 30 s (promise 3), and a message that was sent to that run must fail and not be repeated (promise 1). Promise 4 is about a probe that is repeated. **This accepts one outcome that the old test did not, so it needs a second reader** |
+
+## The guards of a new network
+
+`HerdingTest`'s helper that fills a relay moved to `Machine.fillWithTunnels`, unchanged, so that `FirstClientsTest` can use it. In scenarios with sleepers, connected clients start with the other routers again, which is harder.

@@ -29,3 +29,12 @@ With its wait, `theFilesOfAReply…` never meets hosts that are still recovering
 - `DamagedVaultTest` uses one key unless it is given a seed.
 - `FakeTransports` drops the calls of an interrupted thread, so it would hide a stopped task that keeps sending.
 - `FakeNewsroom.awaitCaughtUp` and `listingAt` count as a peer's reading, so tests that use them cannot show a host that waits for a peer which never calls.
+
+## Three that failed once each on 2027-01-08
+
+- The audit's R21: the harness cancelled a connection that it was still making, and blamed the router. A second reader found the mend as strict.
+- `MailHostsIT` sent to a reopened mailbox after one lookup, which may give the last run's leases for 30 s. It got `peer_restarted`, as documented. It now waits for a ping.
+- `AbandonedStreamTest.norCanASiteThatStopsReadingAnUpload` needs an upload whose end lies behind full buffers. Since windows open faster, the site's window and kernel can take all of its 16 MiB.
+  A trace showed the stream ending normally, and getting a slow reader's two hours, as any such upload does. The first guess was that the browser left too early, and letting it stay until it is refused made the test fail every time. The upload is now 128 MiB.
+
+The last two keep their assertions and limits.

@@ -95,10 +95,141 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 635b8825 | drops: `two`, `five-apart`, `chat`, `sleep` | 83001 | R83; R79 by the checker's fault. Both in `two` |
 | 635b8825 | router: `storm`, `defaults`, `freeze` | 83001 | none |
 | 635b8825 | newsroom: `load3`, and three stories | 83001 | T20 |
+| a77a9fe6 | every usual plan of the router, and [more](#a77a9fe6-and-96b8e96e-2027-01-08) | 91001 | R45, T17 |
+| 96b8e96e | the siege, the newsroom's stories, and one audit | 92001 to 92003 | R44, R45 |
+| 42c14851 | [the last check](#42c14851-2027-01-08) | 93001, 93002 | R45, R90 |
+
+## 42c14851, 2027-01-08
+
+This is the last check, on the frozen code. It had 16 cores, and at the end eight, which nothing else used. Plans ran side by side on them, except that the siege had five to itself, and `two-cores` three.
+The table gives the mean share of those cores' time that was idle, and that the hypervisor took. Messages that were not confirmed failed explicitly, or lost their connection to a fault.
+
+| commit | plan | seed | what it did | idle, stolen, % | broken |
+| --- | --- | --- | --- | --- | --- |
+| 42c14851 | bridges `firewall` | 93001 |  | 78, 0 | **incomplete** |
+| 42c14851 | drops `chat` | 93001 | 3,904 of 4,686 confirmed | 10, 0 | **R90** |
+| 42c14851 | drops `five` | 93001 | 29,018 of 34,124 confirmed | 11, 1 | none |
+| 42c14851 | drops `sleep` | 93001 | 4,374 of 4,392 confirmed | 10, 0 | none |
+| 42c14851 | drops `two` | 93001 | 17,820 of 19,113 confirmed | 11, 0 | **R90** |
+| 42c14851 | newsroom `power` | 93001 | 434 tips, 9 replies, 2 deleted, 11 faults | 6, 1 | none |
+| 42c14851 | newsroom `power` | 93002 | 1,417 tips, 11 replies, 119 deleted, 47 faults | 25, 1 | none |
+| 42c14851 | newsroom `upgrade` | 93001 | 1 story | 40, 0 | none |
+| 42c14851 | powercut `mailboxes` | 93001 | 60,311 confirmed | 9, 1 | none |
+| 42c14851 | router `applications` | 93001 | 6,900 of 6,906 confirmed | 20, 1 | none |
+| 42c14851 | router `bridged-restarts` | 93001 | 4,126 of 4,716 confirmed, slowest restart 16.7 s | 7, 0 | none |
+| 42c14851 | router `bridges` | 93001 | 4,074 of 4,088 confirmed | 6, 1 | none |
+| 42c14851 | router `clocks` | 93001 | 3,627 of 4,481 confirmed, slowest restart 9.2 s | 10, 0 | none |
+| 42c14851 | router `dead-bootstrap` | 93001 | 3,761 of 3,906 confirmed, slowest restart 13.0 s | 9, 0 | none |
+| 42c14851 | router `defaults` | 93001 | 6,476 of 7,269 confirmed, slowest restart 26.6 s | 8, 0 | none |
+| 42c14851 | router `floodfills` | 93001 | 5,736 of 6,144 confirmed | 15, 1 | none |
+| 42c14851 | router `freeze` | 93001 | 25,699 of 29,646 confirmed | 19, 1 | none |
+| 42c14851 | router `full-disk` | 93001 | 4,951 of 5,315 confirmed, slowest restart 8.5 s | 14, 1 | none |
+| 42c14851 | router `full-hosts` | 93001 | 4,745 of 5,373 confirmed | 56, 0 | none |
+| 42c14851 | router `half` | 93001 | 3,177 of 3,660 confirmed, slowest restart 26.9 s | 8, 0 | none |
+| 42c14851 | router `hostile` | 93001 | 7,050 of 7,150 confirmed, slowest restart 5.0 s | 10, 0 | none |
+| 42c14851 | router `mail` | 93001 | 7,168 of 7,731 confirmed, slowest restart 8.1 s | 22, 1 | none |
+| 42c14851 | router `manners` | 93001 | 3,851 of 4,149 confirmed, slowest restart 7.8 s | 17, 1 | none |
+| 42c14851 | router `nat` | 93001 | 4,120 of 4,744 confirmed, slowest restart 26.5 s | 15, 2 | none |
+| 42c14851 | router `operators` | 93001 | 4,465 of 4,698 confirmed, slowest restart 13.2 s | 12, 1 | none |
+| 42c14851 | router `partitions` | 93001 | 4,505 of 4,907 confirmed | 13, 1 | none |
+| 42c14851 | router `pause-all` | 93001 | 5,716 of 5,734 confirmed, slowest restart 10.9 s | 12, 1 | none |
+| 42c14851 | router `pause-vm` | 93001 | 2,746 of 3,008 confirmed | 15, 1 | none |
+| 42c14851 | router `storm` | 93001 | 4,710 of 5,683 confirmed, slowest restart 8.9 s | 7, 1 | none |
+| 42c14851 | router `surge` | 93001 | 9,894 of 10,941 confirmed, slowest restart 26.9 s | 10, 1 | **R45** |
+| 42c14851 | router `suspend` | 93001 | 10,591 of 12,797 confirmed | 15, 1 | none |
+| 42c14851 | router `two-cores` | 93001 | 11,730 of 12,322 confirmed, slowest restart 34.9 s | 49, 1 | none |
+| 42c14851 | siege `siege` | 93001 | 600 confirmed | 42, 4 | none |
+| 42c14851 | slots `kills` | 93001 | 3,665 streams opened in faults, the slowest in 1.82 s | 10, 0 | none |
+| 42c14851 | slots `lines` | 93001 | 8,189 streams opened in faults, the slowest in 1.94 s | 23, 1 | none |
+
+- **R45**, in `surge`: [60 of 3,144 ordinary messages failed](../bugs/surge-fails-ordinary-messages.md), on eight streams. Seven of those went to mailboxes with hosts.
+- **R90**, in drops `two`: [a backlog took 134 s](../bugs/backlog-is-read-slowly.md), where 128 are allowed. All of it came, once and in order.
+- **R90**, in drops `chat`, was the checker's fault. Its new rule takes what `/history` prints for late arrivals. By the record, the last message came after 8.6 s, where 20 are allowed.
+  **The rule still has this fault at that commit, so `chat` always breaks.** It must skip a run's lines from its `/card` on.
+- **The siege kept every rule, but nothing had been mended for it**, so [its failure on shared cores](../bugs/siege-fails-the-honest-user.md) stands too.
+
+In the router's 22 usual plans no message was lost in silence, doubled or reordered (R1 had 160,017 cases). No confirmed mail was lost: R22 had 51,211 cases, and R30 5,182, in 8 plans.
+Mail hosts served 11 to 70 s after a restart, with any disk. No plan was repeated, except that `power` also ran for 840 s, with seed 93002, to have more letters.
+
+`firewall` and `full-hosts` began seven minutes before the check's end; *incomplete* means that it cut them short. The suite `bridges` printed:
+
+    conversation: tips confirmed in 5.9, 5.4, 5.7 s
+    no-bridge: told after 12.0 s
+    waits: UDP p50 86, p99 173 ms of 4423; bridged p50 88, p99 204 ms of 4473; ratio 1.18
+    upload: 4389 kbit/s, 159% of iperf3's 2761; messages beside it: p50 304, p99 678 ms of 143
+
+The guides of 179b17f6 were followed again, as described below, and all gave what they say.
+
+**Not run on this commit:** `crowd`, which would be expected to break T17 again; the newsroom's other loads, its rounds and its usual stories; `audit`, `small`, and the controls of the power cuts; and any plan that runs only when named and is not in the table, so R37 and R72.
+
+## a77a9fe6 and 96b8e96e, 2027-01-08
+
+These ran, on eight cores, what had not been run since the checkers were merged. Three other programs were still on those cores when `two-cores` and the suite `bridges` began. The latter then had three to itself.
+
+| commit | plan | seed | what it did | idle, stolen, % | broken |
+| --- | --- | --- | --- | --- | --- |
+| 96b8e96e | audit `overload_restarts` | 92001 | 4,977 of 5,769 confirmed, slowest restart 6.3 s | 49, 1 | none |
+| 96b8e96e | newsroom `calendar` | 92001 | 5 stories | 15, 1 | none |
+| 96b8e96e | newsroom `desks` | 92001 | 21 stories | 29, 3 | none |
+| 96b8e96e | newsroom `hostile` | 92001 | 8 stories | 10, 1 | none |
+| 96b8e96e | newsroom `hosts` | 92001 | 23 stories | 10, 8 | none |
+| 96b8e96e | newsroom `roster` | 92001 | 18 stories | 36, 1 | none |
+| 96b8e96e | siege `siege` | 92001 | 529 confirmed | 14, 10 | **R44, R45** |
+| 96b8e96e | siege `siege` | 92002 | 210 confirmed, under half of the attacks | 15, 1 | none |
+| 96b8e96e | siege `siege` | 92003 | 300 confirmed, under half of the attacks | 28, 1 | none |
+| a77a9fe6 | bridges `firewall` | 91001 |  | 74, 2 | none |
+| a77a9fe6 | drops `five` | 91001 | 28,605 of 33,597 confirmed | 10, 1 | none |
+| a77a9fe6 | newsroom `crowd` | 91001 | 588 tips, 12 replies, 29 deleted, 14 faults | 38, 5 | **T17** |
+| a77a9fe6 | newsroom `pages` | 91001 | 7 stories | 18, 11 | none |
+| a77a9fe6 | newsroom `power` | 91001 | 536 tips, 7 replies, 18 deleted, 9 faults | 13, 1 | none |
+| a77a9fe6 | newsroom `upgrade` | 91001 | 1 story | 14, 1 | none |
+| a77a9fe6 | powercut `mailboxes` | 91001 | 77,450 confirmed | 8, 1 | none |
+| a77a9fe6 | router `applications` | 91001 | 6,630 of 6,642 confirmed | 33, 1 | none |
+| a77a9fe6 | router `bridged-restarts` | 91001 | 5,338 of 5,598 confirmed, slowest restart 16.1 s | 21, 1 | none |
+| a77a9fe6 | router `bridges` | 91001 | 4,462 of 4,467 confirmed | 13, 1 | none |
+| a77a9fe6 | router `clocks` | 91001 | 4,026 of 4,728 confirmed, slowest restart 9.8 s | 11, 0 | none |
+| a77a9fe6 | router `dead-bootstrap` | 91001 | 3,754 of 3,825 confirmed, slowest restart 12.8 s | 20, 1 | none |
+| a77a9fe6 | router `defaults` | 91001 | 7,582 of 8,473 confirmed, slowest restart 27.1 s | 11, 1 | none |
+| a77a9fe6 | router `floodfills` | 91001 | 4,934 of 5,544 confirmed | 14, 1 | none |
+| a77a9fe6 | router `freeze` | 91001 | 24,062 of 27,048 confirmed | 11, 1 | none |
+| a77a9fe6 | router `full-disk` | 91001 | 5,022 of 5,421 confirmed, slowest restart 7.8 s | 10, 2 | none |
+| a77a9fe6 | router `full-hosts` | 91001 | 8,082 of 8,578 confirmed | 16, 1 | none |
+| a77a9fe6 | router `half` | 91001 | 4,100 of 4,833 confirmed, slowest restart 26.7 s | 7, 0 | none |
+| a77a9fe6 | router `hostile` | 91001 | 7,571 of 7,671 confirmed, slowest restart 4.5 s | 8, 0 | none |
+| a77a9fe6 | router `mail` | 91001 | 6,081 of 6,553 confirmed, slowest restart 6.6 s | 29, 1 | none |
+| a77a9fe6 | router `manners` | 91001 | 3,727 of 3,942 confirmed, slowest restart 5.9 s | 37, 1 | none |
+| a77a9fe6 | router `nat` | 91001 | 5,133 of 6,280 confirmed, slowest restart 26.2 s | 6, 0 | none |
+| a77a9fe6 | router `operators` | 91001 | 4,758 of 4,916 confirmed, slowest restart 7.7 s | 10, 2 | none |
+| a77a9fe6 | router `partitions` | 91001 | 4,807 of 5,008 confirmed | 12, 1 | none |
+| a77a9fe6 | router `pause-all` | 91001 | 6,240 of 6,259 confirmed, slowest restart 18.9 s | 11, 1 | none |
+| a77a9fe6 | router `pause-vm` | 91001 | 3,343 of 3,560 confirmed | 12, 2 | none |
+| a77a9fe6 | router `storm` | 91001 | 4,556 of 6,004 confirmed, slowest restart 10.6 s | 8, 0 | none |
+| a77a9fe6 | router `surge` | 91001 | 10,270 of 11,169 confirmed, slowest restart 21.3 s | 11, 1 | **R45** |
+| a77a9fe6 | router `suspend` | 91001 | 10,981 of 13,000 confirmed | 11, 1 | none |
+| a77a9fe6 | router `two-cores` | 91001 | 12,363 of 12,901 confirmed, slowest restart 32.5 s | 22, 1 | none |
+| a77a9fe6 | siege `siege` | 91001 |  | 61, 0 | **incomplete** |
+
+- **R45**, in `surge`: 51 of 2,675 ordinary messages failed, all on five streams to one mailbox with hosts. 5f18aa95 was written for that.
+- **T17**, in `crowd`: after a partition of 20 s, a desk [found no safe way](../bugs/partition-hides-the-lower-half.md) at its last six listings. Nothing was lost.
+- **R44 and R45**, in [the siege](../bugs/siege-fails-the-honest-user.md). Its first start had no verdict, because its attacker no longer compiled. Nothing in `./check` compiles it.
+
+Through bridges, with 80 ms and 0.5% loss, eight tips were confirmed in 5.3 to 6.5 s, and no UDP packet left. The p99 was 215 ms beside UDP's 185, which is 1.16 times, and an upload reached 4,106 kbit/s beside iperf3's 2,674. A source without a bridge was told why in 11.8 s.
+Drops `five` reached its end for the first time. Its hosts served 32 to 70 s after a restart, and its five backlogs, of 3,861 to 5,338 messages, were read in 74 to 98 s.
+
+**The guides of 179b17f6** (R91) were followed by a script against 96b8e96e: those for an application, a newsroom, a chat room and forum, and a site, without its browser. All gave what they say. So did the application with that release's client library.
+
+### Changes to the harness
+
+| change | read by someone else |
+| --- | --- |
+| R90 gives the last readings of drops and chats the time limits that they had lost, 128 s and 20 s. Loss is still judged after all has come | yes: as strict as before |
+| The plans `full-hosts` (R64) and `upgrade` (T62), and the rows R91 to R97, which no plan checks | yes: it only adds |
+| The siege's attacker passes no reader's secret, so that it compiles. The siege also records each message, and two routers' `status` every 5 s | **no** |
+| A connection that the harness itself cancels counts as ended by the application (42c14851) | yes, by this check's author: R21 judges every other end as before |
 
 ## 635b8825, 2027-01-08
 
-This is the last check, and it is partial. The cores were nearly full, at a machine load of 12 to 110, and at first the hypervisor took a fifth of their time.
+This check is partial. The cores were nearly full, at a machine load of 12 to 110, and at first the hypervisor took a fifth of their time.
 
 | plan | what it did | broken |
 | --- | --- | --- |

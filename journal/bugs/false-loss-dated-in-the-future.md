@@ -1,0 +1,18 @@
+# A desk is warned of a loss that did not happen
+
+    Findings: new
+    Status: open
+    Test: ./hollowmere lab newsroom --seed 9701372
+
+Five of 1,500 new seeds break `REASON`: a journalist "is warned of a loss, though at most one host has had a break". They are 9700335, 9700342, 9700357, 9700819 and 9701372. No other rule was reported.
+
+The ends of the first and the fourth were read. There, sources are warned too, of a break that is dated weeks or a year ahead. So a wrong clock is probably involved.
+
+The first also fails on code from before the new catching up.
+
+**Traced.** In all five the hosts' network time was days ahead for a while, and a break from then keeps that date. A desk remembered only the present, so it gave the same warning again at every check.
+It now remembers a date that two hosts agree on, and warns of any other. That cures the first four (`aBreakThatAWrongClockDatedAheadIsToldOfOnce`).
+
+**9701372 still fails.** It also has a lying host, and the date that is told changes with which hosts answer. The warning says only that mail may have been lost, so it errs on the safe side.
+
+**That cure and its test were taken back,** so all five seeds fail. A second reader showed that the remembered date could hide a real break, once that date had passed.

@@ -1,0 +1,19 @@
+# Three restarts in the last fault search missed promise 4
+
+    Findings: new
+    Status: open
+    Test: ./hollowmere sim --explore --seed 152103000 --slots --out out/slots
+
+At 42c14851, `sim --explore` ran 3,660 new seeds, where 10,000 were wanted. They were 160 from 152000000, and 500 from each thousand from 152100000 to 152106000. Of those ranges the second and sixth had `--unlisted`, and the fourth `--slots`.
+Three failed, all by promise 4. Three more were counted apart, as restarts that no design could pass.
+
+| seed | options | reached after | where the time went |
+| --- | --- | --- | --- |
+| 152103000 | `--slots` | 45.8 s | 40 s in delivering. Three more seeds with slots took 32 to 40 s, in the same step |
+| 152106326 | `--redrawn 1` | 49.7 s | 24 s in building, and 21 in delivering |
+| 152101322 | `--redrawn 1 --unlisted` | never | |
+
+The last two are plans that leave too few relays. None was traced.
+
+**One more, on code that did not ship.** At c8d61124, `OverloadedRestartTest`'s draw with a warm-up of 76 s took 55 s. That commit left a silent guard after 0.3 s, which was then taken back for another reason.
+At 42c14851 all 60 draws passed, and so did 90 more. The miss was not traced, so the revert may not be why.
