@@ -8,8 +8,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Cleans a ZIP archive member by member, each as if it had been attached by itself. Its folders keep their shape. */
+/**
+ * Cleans a ZIP archive member by member, each as if it had been attached by itself. Its folders keep their shape, and its
+ * {@link HiddenMembers} are left out.
+ */
 final class Archives {
     private final Map<String, Zip.Packed> neutral = new LinkedHashMap<>();
     private final Map<String, Zip.Packed> named = new LinkedHashMap<>();
@@ -21,11 +25,21 @@ final class Archives {
         cleaning.note("file_archive");
         var copy = new Archives();
         Map<String, byte[]> members = Zip.read(archive, cleaning);
+        boolean hasMembers = !members.isEmpty();
+        Set<String> marked = Zip.markedHidden(archive);
         for (String name : List.copyOf(members.keySet())) {
             var member = Original.of(requireNonNull(members.remove(name)));
-            if (member.format.family() == Format.Family.FINDER_NOTES) continue;
-            copy.add(name, member, cleaning.cleanMember(name, member));
+            NameSearch.logins("/" + name.substring(0, name.lastIndexOf('/') + 1))
+                    .forEach(login -> cleaning.add("author", login));
+            if (HiddenMembers.includes(name, marked) || member.format.family() == Format.Family.FINDER_NOTES) {
+                HiddenMembers.inspect(name, member.start, cleaning);
+                cleaning.note("file_hidden_members", name);
+                continue;
+            }
+            if (member.format.family() == Format.Family.TEXT) cleaning.note("file_text_members", name);
+            copy.add(name, member, cleaning.searchLater(name, cleaning.cleanMember(name, member)));
         }
+        if (hasMembers && copy.neutral.isEmpty()) throw new HeldBack(Verdict.ALL_HIDDEN);
         byte[] bytes = Zip.write(copy.neutral);
         return new Copy("zip", bytes.length, new ByteArrayInputStream(bytes), Copy.of("zip", Zip.write(copy.named)));
     }

@@ -45,7 +45,8 @@ public final class CleanerMain {
         var copies = new ArrayList<Copy>();
         try {
             if (clean) {
-                for (Copy copy = cleaning.clean(file); copy != null; copy = copy.withOwnNames()) copies.add(copy);
+                for (Copy copy = cleaning.cleanAndSearch(file); copy != null; copy = copy.withOwnNames())
+                    copies.add(copy);
                 verdict = cleaning.verdict();
                 outcome = cleaning.outcome();
             } else {

@@ -1,11 +1,18 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.hollowmere.newsroom.text.Text;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +24,18 @@ final class Cleaning {
     private static final int MAX_DEPTH = 3;
     private static final int MAX_MEMBERS = 20_000;
 
+    private static final int MAX_LISTED = 8;
+
+    /** The {@code member} is empty for the file itself. */
+    private record Unsearched(String member, String ending, InputStream content) {}
+
     final Scratch scratch;
     private final Set<Finding> findings = new LinkedHashSet<>();
-    private final Set<String> notes = new LinkedHashSet<>();
+
+    /** By the key of its text, what each note lists. */
+    private final Map<String, Set<String>> notes = new LinkedHashMap<>();
+
+    private final List<Unsearched> unsearched = new ArrayList<>();
     private long unpacked;
     private int members;
     private int depth;
@@ -37,6 +53,35 @@ final class Cleaning {
     }
 
     /** It throws {@link HeldBack}, or fails as the format's reader does. */
+    Copy cleanAndSearch(Original file) throws IOException {
+        Copy copy = searchLater("", clean(file));
+        List<String> removed = NameSearch.namesIn(findings());
+        for (Unsearched each : unsearched) {
+            List<String> names = NameSearch.findWithHomeFolders(removed, each.ending, each.content);
+            if (names.isEmpty()) continue;
+            var held = new HeldBack(Verdict.NAME_REMAINS, listed(names));
+            throw each.member.isEmpty() ? held : held.inside(each.member);
+        }
+        return copy;
+    }
+
+    /** Not yet, since a later member may give away a name that this one has. An archive's members come one by one. */
+    Copy searchLater(String member, Copy copy) throws IOException {
+        if (copy.ending().equals("zip") || !NameSearch.canSearch(copy.ending())) return copy;
+        byte[] bytes = copy.bytes();
+        unsearched.add(new Unsearched(member, copy.ending(), new ByteArrayInputStream(bytes)));
+        return Copy.of(copy.ending(), bytes);
+    }
+
+    /** The first few, in quotation marks. */
+    static String listed(Collection<String> names) {
+        String first = names.stream()
+                .limit(MAX_LISTED)
+                .map(name -> Text.of("list_item", Text.firstLine(name, 100)))
+                .collect(Collectors.joining(", "));
+        return names.size() > MAX_LISTED ? Text.of("list_more", first, names.size() - MAX_LISTED) : first;
+    }
+
     Copy clean(Original file) throws IOException {
         file.identify();
         String ending = file.ending();
@@ -105,8 +150,8 @@ final class Cleaning {
     }
 
     /** Tells the owner, by a key of the texts, how the copy differs in what it shows. */
-    void note(String key) {
-        notes.add(Text.of(key));
+    void note(String key, String... listed) {
+        Collections.addAll(notes.computeIfAbsent(key, _ -> new LinkedHashSet<>()), listed);
     }
 
     List<Finding> findings() {
@@ -118,6 +163,8 @@ final class Cleaning {
     }
 
     String outcome() {
-        return (verdict().describe() + " " + String.join(" ", notes)).strip();
+        var outcome = new StringBuilder(verdict().describe());
+        notes.forEach((key, names) -> outcome.append(' ').append(Text.of(key, listed(names))));
+        return outcome.toString();
     }
 }

@@ -34,6 +34,8 @@ final class OfficeDetails {
             "author name",
             "person displayName",
             "fileSharing userName",
+            "header userName",
+            "userInfo name",
             "permStart ed",
             "customWorkbookView name",
             "scenario user");
@@ -44,7 +46,7 @@ final class OfficeDetails {
 
     OfficeDetails(Map<String, byte[]> parts) throws XMLStreamException {
         for (var part : parts.entrySet()) {
-            if (OfficeFiles.isXml(part.getKey(), part.getValue())) read(XmlFilter.read(part.getValue()));
+            if (part.getValue().length > 0 && OfficeFiles.isXml(part.getKey())) read(XmlFilter.read(part.getValue()));
         }
     }
 
@@ -56,8 +58,11 @@ final class OfficeDetails {
         return hasComments;
     }
 
-    boolean namesAnybody() {
-        return found.stream().anyMatch(finding -> finding.kind() == Finding.Kind.NAME);
+    List<String> names() {
+        return found.stream()
+                .filter(finding -> finding.kind() == Finding.Kind.NAME)
+                .map(Finding::value)
+                .toList();
     }
 
     static boolean leavesPackage(String link) {
@@ -93,7 +98,9 @@ final class OfficeDetails {
     }
 
     private void startTag(XMLStreamReader xml) {
-        boolean comment = COMMENT_ELEMENTS.contains(xml.getLocalName());
+        // MathML's annotation is the formula itself, as it was typed.
+        boolean comment = COMMENT_ELEMENTS.contains(xml.getLocalName())
+                && !String.valueOf(xml.getNamespaceURI()).endsWith("/MathML");
         hasComments |= comment;
         if (comment || CHANGE_ELEMENTS.contains(xml.getLocalName())) add(new Finding(Finding.Kind.COMMENTS, "", ""));
         for (int i = 0; i < xml.getAttributeCount(); i++) {

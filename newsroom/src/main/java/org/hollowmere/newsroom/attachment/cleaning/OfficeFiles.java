@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,14 +21,16 @@ import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.hollowmere.newsroom.text.Text;
+import org.w3c.dom.Element;
 
 /**
  * Cleans Office Open XML and OpenDocument files, which are ZIP archives of XML. The copy has only the parts that are known
- * to be content, each filtered by {@link OfficeXml}. A part that is not known holds the file back. The copy is then
- * searched again, and is trusted only if it names nobody and has no hidden address.
+ * to be content and can be reached from the visible document, each filtered by {@link OfficeXml}. A part that is not known
+ * holds the file back. The copy is then searched again, and is trusted only if it names nobody and has no hidden address.
  */
 final class OfficeFiles {
     private static final String TYPES = "[Content_Types].xml";
+    private static final String ENTRANCE = "_rels/.rels";
     private static final String MANIFEST = "META-INF/manifest.xml";
 
     private static final Pattern CONTENT =
@@ -37,16 +41,22 @@ final class OfficeFiles {
                     + "|diagrams/(data|layout|colors|quickStyle|drawing))"
                     + "|(Object \\d+/)?(content|styles))\\d*\\.xml");
 
+    /** These apply to the whole of the part that lists them. Any other must be cited by its id. */
+    private static final Pattern IMPLICIT =
+            Pattern.compile(".*/(styles|numbering|fontTable|footnotes|endnotes|settings|metadata"
+                    + "|sharedStrings|tableStyles|theme(Override)?|charts/(colors|style)"
+                    + "|(slideLayout|slideMaster|notesSlide|notesMaster)s/\\w+)\\d*\\.xml");
+
     /** These stay only if a part that stays still shows them. */
     private static final Pattern EMBEDDED =
-            Pattern.compile("((word|xl|ppt)/)?(media|embeddings)/.*|(Pictures|Media)/.*");
+            Pattern.compile("((word|xl|ppt)/)?(media|embeddings)/.*|(Object \\d+/)?(Pictures|Media)/.*");
 
     /** Any comments have been found before. Excel makes its list of formulas anew. */
     private static final Pattern NOT_SHOWN = Pattern.compile(
             "(docProps|docMetadata|customXml|\\[trash]|_xmlsignatures|Thumbnails|Configurations2|ObjectReplacements|Fonts)/.*"
                     + "|(Object \\d+/)?(meta\\.xml|settings\\.xml|manifest\\.rdf|Configurations2/.*)|layout-cache"
                     + "|META-INF/\\w*signatures\\.xml"
-                    + "|(word|xl|ppt)/((printerSettings|tags|fonts|glossary|webextensions|persons|changesInfos)/.*"
+                    + "|(word|xl|ppt)/((printerSettings|tags|fonts|glossary|webextensions|persons|changesInfos|revisions)/.*"
                     + "|(comments\\w*|people|webSettings|stylesWithEffects|intelligence\\d*|calcChain|presProps|viewProps"
                     + "|commentAuthors|authors|revisionInfo)\\.xml)");
 
@@ -59,7 +69,11 @@ final class OfficeFiles {
     /** The values of the attributes by which each part of the copy refers to something else. */
     private final Map<String, Set<String>> references = new HashMap<>();
 
-    private OfficeFiles(Map<String, byte[]> original, Cleaning cleaning) {
+    private final BitSet usedStrings = new BitSet();
+    private final WordStories stories;
+
+    private OfficeFiles(Map<String, byte[]> original, Cleaning cleaning) throws IOException {
+        stories = new WordStories(original);
         this.original = original;
         this.cleaning = cleaning;
     }
@@ -73,8 +87,8 @@ final class OfficeFiles {
         }
     }
 
-    static boolean isXml(String name, byte[] part) {
-        return part.length > 0 && (name.endsWith(".xml") || name.endsWith(".rels") || name.endsWith(".rdf"));
+    static boolean isXml(String name) {
+        return name.endsWith(".xml") || name.endsWith(".rels") || name.endsWith(".rdf");
     }
 
     private byte[] clean() throws IOException, XMLStreamException {
@@ -87,22 +101,19 @@ final class OfficeFiles {
         cleaning.note("file_office");
         for (var part : original.entrySet()) {
             String name = part.getKey();
-            if (CONTENT.matcher(name).matches()) copyContent(name, part.getValue());
-            else if (part.getValue().length > 0 && !isAccountedFor(name))
+            if (part.getValue().length > 0 && !isAccountedFor(name))
                 throw new HeldBack(Verdict.UNKNOWN_PART, Text.firstLine(name, 100));
         }
+        for (String name : roots()) reach(name);
         for (String name : original.keySet()) {
             Matcher list = RELATIONSHIPS.matcher(name);
             if (list.matches()) copyRelationships(name, list.group(1), list.group(1) + list.group(2));
         }
-        // OpenDocument refers to a part by its name.
-        for (Set<String> targets : references.values()) targets.forEach(this::copyEmbedded);
         copyList(TYPES, "PartName");
         copyList(MANIFEST, "full-path");
 
-        if (new OfficeDetails(copy).namesAnybody() || NameSearch.findsAny(details.findings(), copy)) {
-            throw new HeldBack(Verdict.NAME_REMAINS);
-        }
+        List<String> names = new OfficeDetails(copy).names();
+        if (!names.isEmpty()) throw new HeldBack(Verdict.NAME_REMAINS, Cleaning.listed(names));
         var packed = new LinkedHashMap<String, Zip.Packed>();
         // OpenDocument requires that it is first, and not compressed.
         byte[] type = original.get("mimetype");
@@ -113,14 +124,66 @@ final class OfficeFiles {
 
     private static boolean isAccountedFor(String name) {
         return Set.of(TYPES, MANIFEST, "mimetype").contains(name)
-                || Stream.of(EMBEDDED, NOT_SHOWN, RELATIONSHIPS)
+                || Stream.of(CONTENT, EMBEDDED, NOT_SHOWN, RELATIONSHIPS)
                         .anyMatch(kind -> kind.matcher(name).matches());
     }
 
-    private void copyContent(String name, byte[] part) throws IOException, XMLStreamException {
-        var rules = new OfficeXml(name);
-        copy.put(name, XmlFilter.apply(withoutAddresses(part), rules));
-        references.put(name, rules.references());
+    /** Where a viewer begins. If the package does not say, that could be any part. */
+    private List<String> roots() throws IOException {
+        if (original.containsKey("mimetype")) return List.of("content.xml", "styles.xml");
+        if (original.containsKey(ENTRANCE))
+            return List.copyOf(relationshipsOf("").values());
+        return original.keySet().stream().filter(CONTENT.asMatchPredicate()).toList();
+    }
+
+    /** Copies a part, and all that its copy leads to. What it cites comes first, since that tells what is used of the rest. */
+    private void reach(String name) throws IOException, XMLStreamException {
+        byte[] part = original.get(name);
+        if (part == null || copy.containsKey(name)) return;
+        if (EMBEDDED.matcher(name).matches()) copyEmbedded(name, part);
+        if (!CONTENT.matcher(name).matches()) return;
+        var rules = new OfficeXml(name, usedStrings);
+        copy.put(
+                name,
+                XmlFilter.apply(withoutAddresses(WordStories.includes(name) ? stories.asShown(part) : part), rules));
+        Set<String> cited = rules.references();
+        references.put(name, cited);
+        // OpenDocument cites a part, or the folder of an object, by its name.
+        for (String target : original.containsKey("mimetype") ? cited : Set.<String>of()) {
+            for (String inside : List.of("", "/content.xml", "/styles.xml")) reach(folderOf(name) + target + inside);
+        }
+        Map<String, String> related = relationshipsOf(name);
+        for (var target : related.entrySet()) {
+            if (!cited.contains(target.getKey())) continue;
+            reach(target.getValue());
+            // A diagram's data cites its drawing by an id in the list of the part that shows them.
+            if (!target.getValue().contains("/diagrams/data")) continue;
+            for (String id : references.getOrDefault(target.getValue(), Set.of())) {
+                String drawing = related.getOrDefault(id, "");
+                if (drawing.contains("/diagrams/drawing")) reach(drawing);
+            }
+        }
+        for (String target : related.values()) {
+            if (IMPLICIT.matcher(target).matches()) reach(target);
+        }
+    }
+
+    /** The parts that it lists, by their ids. */
+    private Map<String, String> relationshipsOf(String owner) throws IOException {
+        String folder = folderOf(owner);
+        byte[] list = original.get(folder + "_rels/" + owner.substring(folder.length()) + ".rels");
+        var targets = new LinkedHashMap<String, String>();
+        for (Element entry : list == null ? List.<Element>of() : XmlTree.children(XmlTree.parse(list))) {
+            String target = entry.getAttribute("Target");
+            if (!entry.getAttribute("TargetMode").equals("External") && !target.startsWith("#")) {
+                targets.put(entry.getAttribute("Id"), resolve(folder, target));
+            }
+        }
+        return targets;
+    }
+
+    private static String folderOf(String part) {
+        return part.substring(0, part.lastIndexOf('/') + 1);
     }
 
     private byte[] withoutAddresses(byte[] part) throws XMLStreamException {
@@ -137,14 +200,11 @@ final class OfficeFiles {
     /** The Open Packaging Conventions' list of what a part refers to (ECMA-376, part 2). The package's own has no owner. */
     private void copyRelationships(String name, String folder, String owner) throws IOException, XMLStreamException {
         if (!owner.isEmpty() && !copy.containsKey(owner)) return;
-        Set<String> used = references.getOrDefault(owner, Set.of());
         copy.put(name, filterList(withoutAddresses(requireNonNull(original.get(name))), entry -> {
             if ("External".equals(entry.getAttributeValue(null, "TargetMode"))) return true;
             String target = String.valueOf(entry.getAttributeValue(null, "Target"));
             if (target.startsWith("#")) return true;
-            String part = resolve(folder, target);
-            if (used.contains(entry.getAttributeValue(null, "Id"))) copyEmbedded(part);
-            return copy.containsKey(part);
+            return copy.containsKey(resolve(folder, target));
         }));
     }
 
@@ -157,9 +217,7 @@ final class OfficeFiles {
         return URLDecoder.decode(String.join("/", path).replace("+", "%2B"), UTF_8);
     }
 
-    private void copyEmbedded(String name) {
-        byte[] part = original.get(name);
-        if (part == null || copy.containsKey(name) || !EMBEDDED.matcher(name).matches()) return;
+    private void copyEmbedded(String name, byte[] part) {
         try {
             var file = Original.of(part);
             Copy cleaned = switch (file.format.family()) {

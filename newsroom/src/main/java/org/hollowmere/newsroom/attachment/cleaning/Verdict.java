@@ -24,6 +24,8 @@ public enum Verdict {
     OTHER_PICTURE,
     OTHER_DOCUMENT,
     OTHER_ARCHIVE,
+    /** An archive of which nothing would be left. */
+    ALL_HIDDEN,
     MAIL,
     /** They may be the evidence, or may name their owner, and only the owner knows which. */
     COMMENTS,

@@ -25,7 +25,9 @@ final class XmlFilter {
         KEEP,
         DROP,
         /** The element goes, and its content stays. */
-        UNWRAP
+        UNWRAP,
+        /** The element stays, and its content goes. */
+        EMPTY
     }
 
     interface Rules {
@@ -35,12 +37,17 @@ final class XmlFilter {
         /** The value to write, or null for none. */
         @Nullable
         String attribute(QName element, QName attribute, String value) throws IOException;
+
+        /** Hears the text that stays. */
+        default void text(String text) {}
     }
 
     /** An open element. One that was unwrapped has no name, and leaves its namespaces for its children to declare. */
     private record Open(String name, Map<String, String> namespaces) {}
 
-    private static final int MAX_DEPTH = 1000;
+    /** With no type definition nothing expands, but each ampersand of a large sheet would count against the first two. */
+    static final Map<String, Integer> LIMITS = Map.of(
+            "jdk.xml.maxGeneralEntitySizeLimit", 0, "jdk.xml.totalEntitySizeLimit", 0, "jdk.xml.maxElementDepth", 1000);
 
     private final Deque<Open> open = new ArrayDeque<>();
     private final XMLStreamReader xml;
@@ -58,10 +65,7 @@ final class XmlFilter {
         XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_COALESCING, true);
-        // With no type definition nothing expands, but each &amp; of a large sheet would count against these.
-        factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
-        factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
-        factory.setProperty("jdk.xml.maxElementDepth", MAX_DEPTH);
+        LIMITS.forEach(factory::setProperty);
         return factory.createXMLStreamReader(new ByteArrayInputStream(content));
     }
 
@@ -82,12 +86,10 @@ final class XmlFilter {
             if (xml.isStartElement()) {
                 start(rules.element(xml, open.size()));
             } else if (xml.isEndElement()) {
-                String name = open.pop().name;
-                if (name.isEmpty()) continue;
-                out.write(inStartTag ? "/>" : "</" + name + ">");
-                inStartTag = false;
+                end();
             } else if (xml.isCharacters() && !open.isEmpty()) {
                 closeStartTag();
+                rules.text(xml.getText());
                 escape(xml.getText(), false);
             }
         }
@@ -95,11 +97,7 @@ final class XmlFilter {
 
     private void start(Action action) throws XMLStreamException, IOException {
         if (action == Action.DROP) {
-            for (int depth = 1; depth > 0; ) {
-                xml.next();
-                if (xml.isStartElement()) depth++;
-                else if (xml.isEndElement()) depth--;
-            }
+            skipContent();
             return;
         }
         closeStartTag();
@@ -110,7 +108,7 @@ final class XmlFilter {
                     prefix.isEmpty() ? "xmlns" : "xmlns:" + prefix, requireNonNullElse(xml.getNamespaceURI(i), ""));
         }
         QName element = xml.getName();
-        open.push(action == Action.KEEP ? new Open(written(element), Map.of()) : new Open("", namespaces));
+        open.push(action != Action.UNWRAP ? new Open(written(element), Map.of()) : new Open("", namespaces));
         if (action == Action.UNWRAP) return;
         out.write("<" + written(element));
         for (var namespace : namespaces.entrySet()) attribute(namespace.getKey(), namespace.getValue());
@@ -119,6 +117,25 @@ final class XmlFilter {
             if (value != null) attribute(written(xml.getAttributeName(i)), value);
         }
         inStartTag = true;
+        if (action == Action.EMPTY) {
+            skipContent();
+            end();
+        }
+    }
+
+    private void end() throws IOException {
+        String name = open.pop().name;
+        if (name.isEmpty()) return;
+        out.write(inStartTag ? "/>" : "</" + name + ">");
+        inStartTag = false;
+    }
+
+    private void skipContent() throws XMLStreamException {
+        for (int depth = 1; depth > 0; ) {
+            xml.next();
+            if (xml.isStartElement()) depth++;
+            else if (xml.isEndElement()) depth--;
+        }
     }
 
     private void closeStartTag() throws IOException {

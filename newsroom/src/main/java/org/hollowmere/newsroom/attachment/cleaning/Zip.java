@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -29,6 +31,8 @@ import org.hollowmere.newsroom.text.Text;
 final class Zip {
     /** The same for everyone. For the format's very first instant the time zone would be recorded too. */
     private static final LocalDateTime NO_TIME = LocalDateTime.of(1980, 2, 1, 0, 0);
+
+    private static final int DOS_HIDDEN = 2;
 
     private static final Map<String, String> BY_MEDIA_TYPE = Map.of(
             "application/vnd.oasis.opendocument.text", "odt",
@@ -85,7 +89,7 @@ final class Zip {
                 cleaning.add("comment", entry.getComment());
                 if (entry.isDirectory()) continue;
                 if (entry.getGeneralPurposeBit().usesEncryption()) throw new HeldBack(Verdict.LOCKED);
-                if (entry.isUnixSymlink())
+                if (entry.isUnixSymlink() && !HiddenMembers.includes(entry.getName(), Set.of()))
                     throw new HeldBack(Verdict.UNKNOWN_PART, Text.firstLine(entry.getName(), 100));
                 byte[] bytes = Cleaning.readAll(zip.getInputStream(entry), entry.getSize());
                 if (Packed.of(bytes, false).checksum != entry.getCrc() || members.put(entry.getName(), bytes) != null) {
@@ -94,6 +98,16 @@ final class Zip {
             }
         }
         return members;
+    }
+
+    /** The files and folders that have the hidden attribute of DOS and Windows, without a last slash. */
+    static Set<String> markedHidden(byte[] archive) throws IOException {
+        try (ZipFile zip = open(archive)) {
+            return Collections.list(zip.getEntries()).stream()
+                    .filter(entry -> (entry.getExternalAttributes() & DOS_HIDDEN) != 0)
+                    .map(entry -> entry.getName().replaceFirst("/$", ""))
+                    .collect(Collectors.toSet());
+        }
     }
 
     static byte[] write(Map<String, Packed> members) throws IOException {

@@ -1,0 +1,71 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.all;
+import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.attribute;
+import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.children;
+import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.is;
+import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.remove;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.w3c.dom.Element;
+
+/**
+ * Replaces a field of a Word document by the words that it shows, if a viewer would compute it again from what the copy lacks:
+ * the properties, the settings, the file's name or its owner's profile (ECMA-376 part 1, 17.16).
+ */
+final class WordFields {
+    private static final Pattern SOURCE_IS_DROPPED = Pattern.compile(
+            "(?i)\\s*(AUTHOR|TITLE|SUBJECT|KEYWORDS|COMMENTS|INFO"
+                    + "|DOCPROPERTY|DOCVARIABLE|FILENAME|FILESIZE|TEMPLATE|LASTSAVEDBY|(CREATE|SAVE|PRINT)DATE|EDITTIME|REVNUM"
+                    + "|USER(NAME|INITIALS|ADDRESS)|MERGE(FIELD|REC|SEQ)|ADDRESSBLOCK|GREETINGLINE|CITATION|BIBLIOGRAPHY)\\b");
+
+    private static final class Field {
+        final StringBuilder instruction = new StringBuilder();
+
+        /** Its marks and its instruction, with all of any field inside that. */
+        final List<Element> unseen = new ArrayList<>();
+
+        final List<Element> result = new ArrayList<>();
+        boolean inResult;
+        boolean drawsOnFrozen;
+
+        List<Element> current() {
+            return inResult ? result : unseen;
+        }
+    }
+
+    private WordFields() {}
+
+    static void freeze(Element story) {
+        for (Element field : all(story, "fldSimple")) {
+            if (!SOURCE_IS_DROPPED.matcher(attribute(field, "instr")).lookingAt()) continue;
+            for (Element shown : children(field)) field.getParentNode().insertBefore(shown, field);
+            remove(field);
+        }
+        var open = new ArrayDeque<Field>();
+        for (Element piece : all(story, "fldChar", "instrText", "t")) {
+            String mark = attribute(piece, "fldCharType");
+            if (mark.equals("begin")) open.push(new Field());
+            Field field = open.peek();
+            if (field == null) continue;
+            (mark.isEmpty() ? field.current() : field.unseen).add(piece);
+            if (is(piece, "instrText") && !field.inResult) field.instruction.append(piece.getTextContent());
+            field.inResult |= mark.equals("separate");
+            if (mark.equals("end")) end(open.pop(), open);
+        }
+    }
+
+    private static void end(Field field, ArrayDeque<Field> open) {
+        boolean frozen = field.drawsOnFrozen
+                || SOURCE_IS_DROPPED.matcher(field.instruction).lookingAt();
+        if (frozen) field.unseen.forEach(XmlTree::remove);
+        Field outer = open.peek();
+        if (outer == null) return;
+        outer.current().addAll(field.unseen);
+        outer.current().addAll(field.result);
+        outer.drawsOnFrozen |= frozen && !outer.inResult;
+    }
+}

@@ -1,0 +1,99 @@
+package org.hollowmere.newsroom.attachment;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.newsroom.attachment.Packages.docx;
+import static org.hollowmere.newsroom.attachment.Packages.run;
+import static org.hollowmere.newsroom.attachment.Packages.writtenBy;
+import static org.hollowmere.newsroom.attachment.Samples.bytesOf;
+import static org.hollowmere.newsroom.attachment.Samples.screen;
+import static org.hollowmere.newsroom.attachment.Samples.unzipped;
+import static org.hollowmere.newsroom.attachment.Samples.zip;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import org.hollowmere.newsroom.attachment.cleaning.Verdict;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An archive does not name its maker, by a member that its maker cannot see or by one that goes as it is. */
+@Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
+class HiddenMembersTest {
+    private static final String LOCK = "Jorun Quillfeather,jquill,desk-17,09.01.2027 06:00,file:///opt/profile;";
+
+    @Test
+    void whatAFileManagerHidesIsLeftOutAndItsOwnerIsTold() throws IOException {
+        byte[] archive = zip(
+                "a/.~lock.minutes.odt#",
+                LOCK,
+                "a/~$nutes.docx",
+                "\5Jorun",
+                "a/.git/config",
+                LOCK,
+                "a/notes.txt~",
+                LOCK,
+                "a/Thumbs.db",
+                "\u00d0\u00cf\21\u00e0",
+                "a/desktop.ini",
+                LOCK,
+                "./a/notes.txt",
+                "The drums were buried.");
+
+        try (Screening screening = screen(archive)) {
+            assertThat(screening.verdict()).isEqualTo(Verdict.CLEANED);
+            assertThat(unzipped(bytesOf(screening))).isEqualTo("The drums were buried.");
+            assertThat(screening.outcome())
+                    .contains("left out: “a/.~lock.minutes.odt#”", "as they are: “./a/notes.txt”");
+        }
+    }
+
+    @Test
+    void soIsAllOfAFolderThatWindowsMarksAsHidden() throws IOException {
+        byte[] archive = zip("old/", "", "old/draft.txt", LOCK, "older.txt", "Shown");
+        archive[new String(archive, ISO_8859_1).indexOf("PK\1\2") + 38] = 0x12;
+
+        try (Screening screening = screen(archive)) {
+            assertThat(unzipped(bytesOf(screening))).isEqualTo("Shown");
+        }
+    }
+
+    @Test
+    void anArchiveOfHiddenFilesIsNotSentEmpty() throws IOException {
+        assertThat(screen(zip(".evidence/a.txt", "Text")).isHeldBack()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Ask Zoë Novak., UTF-8, Zoë Novak",
+        "'NOVAK, ZOË', UTF-16, Zoë Novak",
+        "zoë.novak@corp, windows-1252, Zoë Novak",
+        "Run by jquill, UTF-8, jquill",
+        "Saved in /home/other/a, UTF-8, /home/other"
+    })
+    void plainTextIsSearchedForWhatLaterMembersGaveAway(String text, String encoding, String name) throws IOException {
+        byte[] archive = zip(
+                "log.txt", new String(text.getBytes(Charset.forName(encoding)), ISO_8859_1),
+                "minutes.odt", new String(writtenBy("Zo&#235; Novak"), ISO_8859_1),
+                ".~lock.minutes.odt#", LOCK);
+
+        try (Screening screening = screen(archive)) {
+            assertThat(screening.verdict()).isEqualTo(Verdict.NAME_REMAINS);
+            assertThat(screening.outcome()).contains("“log.txt”", name);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Jorun Quillfeather, Jorun Quill, feather, NAME_REMAINS", "User, 'The user ', paid, CLEANED"})
+    void aNameIsFoundAcrossRunsUnlessItIsNobodys(String author, String one, String two, Verdict verdict)
+            throws IOException {
+        try (Screening screening =
+                screen(docx("<w:p><w:ins w:author='" + author + "'>" + run(one) + "</w:ins>" + run(two) + "</w:p>"))) {
+            assertThat(screening.verdict()).isEqualTo(verdict);
+        }
+    }
+}
