@@ -63,13 +63,14 @@ public final class FileNames {
         return result;
     }
 
+    /** It is cut to a letter's limit first, since normalising and trimming take time in the square of the length. */
     private static String harmless(String name) {
-        String whole = Normalizer.normalize(name, Normalizer.Form.NFKC);
+        String whole = Normalizer.normalize(shortened(name, Letter.MAX_FILE_NAME_BYTES), Normalizer.Form.NFKC);
         String last = whole.substring(Math.max(whole.lastIndexOf('/'), whole.lastIndexOf('\\')) + 1);
         String plain =
                 UNWANTED.matcher(last).replaceAll("_").replaceAll(" [ -]*", " ").replaceAll("^[ .-]+|[ .]+$", "");
         if (plain.isEmpty()) return "file";
-        return storable(shortened(WINDOWS_DEVICE.matcher(plain).matches() ? "_" + plain : plain));
+        return storable(shortened(WINDOWS_DEVICE.matcher(plain).matches() ? "_" + plain : plain, MAX_CHARACTERS));
     }
 
     private static String withLengthsOfNumbers(String name) {
@@ -77,9 +78,9 @@ public final class FileNames {
                 .replaceAll(number -> (char) ('0' + number.group().length()) + number.group());
     }
 
-    private static String shortened(String name) {
-        if (name.codePointCount(0, name.length()) <= MAX_CHARACTERS) return name;
-        return name.substring(0, name.offsetByCodePoints(0, MAX_CHARACTERS - KEPT_ENDING - 1)) + "_"
+    private static String shortened(String name, int characters) {
+        if (name.codePointCount(0, name.length()) <= characters) return name;
+        return name.substring(0, name.offsetByCodePoints(0, characters - KEPT_ENDING - 1)) + "_"
                 + name.substring(name.offsetByCodePoints(name.length(), -KEPT_ENDING));
     }
 

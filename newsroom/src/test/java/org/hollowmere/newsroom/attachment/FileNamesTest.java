@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FileNamesTest {
     @Test
@@ -45,6 +46,15 @@ class FileNamesTest {
                         "photo_gpj.exe",
                         "memo.pdf .exe",
                         "_NUL.txt");
+    }
+
+    /** In the square of its length, either would take days. */
+    @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aNameOfAnyLengthIsDealtWith() {
+        assertThat(FileNames.harmless(
+                        List.of("a" + ".".repeat(10_000_000) + "pdf", "a" + "\u0301\u0316".repeat(5_000_000) + ".pdf")))
+                .allMatch(name -> name.length() == 60 && name.endsWith(".pdf"));
     }
 
     @Test
