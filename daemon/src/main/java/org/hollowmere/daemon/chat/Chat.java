@@ -3,7 +3,7 @@ package org.hollowmere.daemon.chat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,6 +42,9 @@ public final class Chat {
         Attachment prepare(Path file) throws Problem;
     }
 
+    /** What lasts as long as one connection to the router. */
+    private record Session(Client router, Sender sender, Inbox inbox) {}
+
     private final ChatFile file;
     private final Screen screen;
     private final Errand errand;
@@ -50,8 +53,7 @@ public final class Chat {
     private final Connection connection;
     private final Commands commands;
     private final Transcript transcript;
-    private final StrangerQuota strangers;
-    private @Nullable Sender sender;
+    private @Nullable Session session;
     private @Nullable Problem offline;
     private boolean inputEnded;
     private long lastOfEarlierRuns;
@@ -65,7 +67,6 @@ public final class Chat {
         connection = new Connection(account, loop, handler);
         commands = new Commands(file, screen, files, handler);
         transcript = new Transcript(file);
-        strangers = new StrangerQuota(file.book);
     }
 
     /** Returns when the user quits, or when a script's messages are all stored. */
@@ -136,7 +137,7 @@ public final class Chat {
         } catch (Problem e) {
             report(e);
         }
-        if (sender != null) sender.sendWaiting();
+        if (session != null) session.sender.sendWaiting();
     }
 
     private void report(Problem mistake) throws Problem {
@@ -147,7 +148,7 @@ public final class Chat {
     private void showUnread() throws IOException, Problem {
         if (!screen.showsMail()) return;
         for (var page = file.history.unread(PAGE); !page.isEmpty(); page = file.history.unread(PAGE)) {
-            for (History.Message message : page) screen.show(transcript.describe(message));
+            for (History.Message message : page) screen.show(screen.layOut(transcript.describe(message)));
             file.history.markReadThrough(page.getLast());
             shown += page.size();
         }
@@ -157,14 +158,20 @@ public final class Chat {
     private void endIfDone() throws IOException, Problem {
         if (!inputEnded) return;
         if (offline != null) throw new Problem(offline.what(), (offline.hint() + " " + describeWaiting()).strip());
-        if (sender == null || !sender.hasTriedAll()) return;
+        if (session == null || !session.sender.hasTriedAll()) return;
         // A script that failed for an earlier run's message would be run again, and double its own.
         boolean hasWritten = file.outbox.lastMessage() > lastOfEarlierRuns;
         if (file.outbox.hasWaitingAfter(hasWritten ? lastOfEarlierRuns : 0))
             loop.post(() -> {
                 throw new Problem("Not everything has been stored.", describeWaiting());
             });
-        else if (shown >= errand.count && acksAwaited == 0) loop.post(loop::stop);
+        else if (shown >= errand.count && acksAwaited == 0) loop.post(this::stop);
+    }
+
+    private void stop() throws Problem {
+        if (session != null && session.inbox.hasUnfinishedFiles())
+            screen.note("A file has not come whole. Your hosts keep it for the next time.");
+        loop.stop();
     }
 
     private String describeWaiting() throws IOException {
@@ -186,8 +193,7 @@ public final class Chat {
             if (offline != null) screen.show("Online.");
             offline = null;
             var opened = new Sender(file, router, loop, this);
-            sender = opened;
-            strangers.beginConnection();
+            session = new Session(router, opened, new Inbox(file));
             if (known.isEmpty()) begin();
             opened.sendWaiting();
             endIfDone();
@@ -195,46 +201,52 @@ public final class Chat {
 
         @Override
         public void onEvents(Client router, List<Connection.Arrival> batch) throws IOException, Problem {
-            Sender current = sender;
+            Session current = session;
             if (current == null) return; // That connection is being replaced, and the next is given the mail again.
-            boolean hadRoom = !strangers.hasDeferred();
-            strangers.beginBatch();
-            var toAcknowledge = new LinkedHashMap<String, Long>();
+            boolean hadRoom = !current.inbox.hasDeferredStrangers();
+            current.inbox.beginBatch();
+            var begun = new ArrayList<History.Message>();
             file.database.transaction(() -> {
                 for (Connection.Arrival arrival : batch) {
                     switch (arrival.event()) {
-                        case Event.Message message -> {
-                            var receiver = new Receiver(file);
-                            if (strangers.admits(message.from()))
-                                receiver.receive(message, arrival.replyTo(), arrival.followsGap());
-                            else receiver.heedRemovals(message);
-                            if (!strangers.hasDeferred(message.from()))
-                                toAcknowledge.put(message.stream(), message.seq());
-                        }
+                        case Event.Message message ->
+                            current.inbox
+                                    .receive(message, arrival.replyTo(), arrival.followsGap())
+                                    .ifPresent(begun::add);
                         case Event.Delivered receipt ->
-                            current.onDelivered(receipt.stream(), Objects.requireNonNull(arrival.until()));
-                        case Event.Failed failed -> current.onEnded(failed.stream(), failed.reason());
-                        case Event.Closed closed -> current.onEnded(closed.stream(), closed.reason());
+                            current.sender.onDelivered(receipt.stream(), Objects.requireNonNull(arrival.until()));
+                        case Event.Failed failed -> current.sender.onEnded(failed.stream(), failed.reason());
+                        case Event.Closed closed -> current.sender.onEnded(closed.stream(), closed.reason());
                         case Event.Restored(String hint) -> loop.post(() -> screen.show(hint));
                         case Event.Published _ -> {}
                     }
                 }
             });
-            toAcknowledge.forEach((stream, seq) -> acknowledge(router, stream, seq));
+            acknowledge(current);
             showUnread();
-            if (hadRoom && strangers.hasDeferred()) screen.note(StrangerQuota.FULL);
-            current.sendWaiting();
+            if (screen.isInteractive()) announce(begun);
+            if (hadRoom && current.inbox.hasDeferredStrangers()) screen.note(StrangerQuota.FULL);
+            current.sender.sendWaiting();
             loop.post(Chat.this::endIfDone);
         }
 
-        /** If it fails the message comes again, and is known by its id. */
-        private void acknowledge(Client router, String stream, long seq) {
-            acksAwaited++;
-            var _ = router.ack(stream, seq)
-                    .whenComplete((_, _) -> loop.post(() -> {
-                        acksAwaited--;
-                        endIfDone();
-                    }));
+        private void announce(List<History.Message> files) throws IOException, Problem {
+            for (History.Message begun : files) {
+                if (!file.history.get(begun.id()).orElseThrow().whole()) screen.note(transcript.describeComing(begun));
+            }
+        }
+
+        /** If one fails its messages come again, and are known by their ids. */
+        private void acknowledge(Session current) {
+            current.inbox.takeAcks().forEach((stream, seq) -> {
+                acksAwaited++;
+                var _ = current.router
+                        .ack(stream, seq)
+                        .whenComplete((_, _) -> loop.post(() -> {
+                            acksAwaited--;
+                            endIfDone();
+                        }));
+            });
         }
 
         @Override
@@ -245,9 +257,21 @@ public final class Chat {
 
         @Override
         public void onErased() throws IOException {
-            if (sender == null || !sender.hasOfferedErased()) return;
-            sender = null;
+            releaseUnwantedFiles();
+            if (session == null || !session.sender.hasOfferedErased()) return;
+            session = null;
             connection.reopen();
+        }
+
+        @Override
+        public void onBlocked() throws IOException {
+            releaseUnwantedFiles();
+        }
+
+        private void releaseUnwantedFiles() throws IOException {
+            if (session == null) return;
+            session.inbox.releaseUnwantedFiles();
+            acknowledge(session);
         }
 
         @Override
@@ -255,7 +279,7 @@ public final class Chat {
             if (file.book.ownCard().isEmpty()) throw why;
             boolean isNews = offline == null;
             offline = why;
-            sender = null;
+            session = null;
             endIfDone();
             if (isNews) screen.show("Offline; what you write will wait. " + why.what() + " " + why.hint());
         }
@@ -273,7 +297,7 @@ public final class Chat {
 
         @Override
         public void sendNow() throws IOException {
-            if (sender != null) sender.endPauses();
+            if (session != null) session.sender.endPauses();
             connection.wake();
         }
 
@@ -285,7 +309,7 @@ public final class Chat {
                 return;
             }
             if (file.outbox.waitingMessages() > 0) screen.show(describeWaiting());
-            loop.stop();
+            stop();
         }
     }
 }

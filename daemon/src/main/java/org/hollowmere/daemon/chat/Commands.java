@@ -58,6 +58,8 @@ final class Commands {
         /** Takes back from the router what it has not sent of messages that have been erased. */
         void onErased() throws IOException;
 
+        void onBlocked() throws IOException;
+
         void quit() throws IOException, Problem;
     }
 
@@ -129,7 +131,7 @@ final class Commands {
             case "/history" -> {
                 for (History.Message message :
                         file.history.last(chosen(), rest.isEmpty() ? USUAL_HISTORY : number(rest)))
-                    screen.show(transcript.describe(message));
+                    screen.show(screen.layOut(transcript.describe(message)));
             }
             case "/save" -> save(message(arguments.first), path(arguments.rest));
             case "/delete" -> delete(message(rest));
@@ -211,6 +213,7 @@ final class Commands {
 
     private void setBlocked(Contact contact, boolean blocked) throws IOException, Problem {
         file.book.setBlocked(contact, blocked);
+        if (blocked) actions.onBlocked();
         screen.show(transcript.describe(file.book.get(contact.id())));
     }
 
@@ -295,7 +298,8 @@ final class Commands {
     private static Card card(String cardOrFile) throws Problem {
         String hint = "Type /add, a name, and then what /card shows them, or a file that has it.";
         try {
-            if (cardOrFile.matches("(?is)|.*(drop:.*|\\.hollow)")) return Card.parse(cardOrFile);
+            if (cardOrFile.matches("(?is)|.*(drop:.*|\\.hollow)"))
+                return Card.parse(cardOrFile.replace(Screen.MARGIN.strip(), "")); // It may be copied from a message.
             try (var in = Files.newInputStream(path(cardOrFile))) {
                 return Card.parse(new String(in.readNBytes(LONGEST_CARD_FILE), StandardCharsets.ISO_8859_1));
             }

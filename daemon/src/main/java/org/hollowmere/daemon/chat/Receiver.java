@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Files what has arrived, each message once however often it comes, and keeps groups' members up to date. */
 record Receiver(ChatFile file) {
-    /** Within a transaction, which is committed before the message is acknowledged. */
-    void receive(Event.Message message, @Nullable String replyTo, boolean followsGap) throws IOException {
+    /** Within a transaction, which is committed before the message is acknowledged. Empty if it is discarded. */
+    Optional<History.Message> receive(Event.Message message, @Nullable String replyTo, boolean followsGap)
+            throws IOException {
         Contact sender = file.book.meet(message.from());
         Post post = Post.of(message);
         Optional<Contact> group = file.book.withKey(post.group()).filter(Contact::isGroup);
@@ -19,8 +20,9 @@ record Receiver(ChatFile file) {
         boolean changesOurGroup = (post.kind() == Post.Kind.MEMBERS || post.kind() == Post.Kind.LEAVE)
                 && group.isPresent()
                 && !file.book.members(group.get()).isEmpty();
-        if ((sender.blocked() || group.filter(Contact::blocked).isPresent()) && !changesOurGroup) return;
-        if (isFiled(sender, post)) return;
+        if ((sender.blocked() || group.filter(Contact::blocked).isPresent()) && !changesOurGroup)
+            return Optional.empty();
+        if (isFiled(sender, post)) return Optional.empty();
 
         if (replyTo != null) file.book.setCard(sender, new Card(replyTo, sender.key()));
         Optional<History.Message> seen = file.history.find(History.SELF, post.seen());
@@ -31,12 +33,13 @@ record Receiver(ChatFile file) {
             case TEXT, FILE -> file.history.add(isMember ? group.get() : sender, sender.id(), post);
             case MEMBERS -> setMembers(sender, post, group);
             case LEAVE -> {
-                if (!isMember) return;
+                if (!isMember) return Optional.empty();
                 file.book.removeMember(group.get(), sender);
                 file.history.add(group.get(), sender.id(), post);
             }
         }
         if (followsGap) file.history.markGapBefore(sender, post);
+        return file.history.find(sender.id(), post.id());
     }
 
     /** For a message that there is no room to file. Whoever it removes from a group must get no more of our words. */

@@ -31,6 +31,11 @@ record Transcript(ChatFile file) {
         return isOurs ? line + "\n    " + state(message) : line;
     }
 
+    String describeComing(History.Message unfinished) throws IOException {
+        return "[%d] A file from %s is coming."
+                .formatted(unfinished.id(), file.book.get(unfinished.sender()).name());
+    }
+
     /** Of one of our own messages. */
     String state(History.Message message) throws IOException {
         var names = new EnumMap<Outbox.State, StringJoiner>(Outbox.State.class);
@@ -62,7 +67,7 @@ record Transcript(ChatFile file) {
     /** Only a text follows a colon, so none can pass for a file or a change of members. */
     private String body(History.Message message) throws IOException {
         return switch (message.kind()) {
-            case TEXT -> ": " + Text.printable(message.text()).replace("\n", "\n    | ");
+            case TEXT -> ": " + Text.printable(message.text()).replace("\n", "\n" + Screen.MARGIN);
             case FILE -> ", a file: " + describeFile(message);
             case MEMBERS -> ", " + describeMembers(message);
             case LEAVE -> ", leaving it.";

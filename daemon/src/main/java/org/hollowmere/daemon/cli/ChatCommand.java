@@ -150,6 +150,11 @@ final class ChatCommand implements Callable<Integer> {
         }
 
         @Override
+        public String layOut(String message) {
+            return TerminalText.forStandardOutput(message, MARGIN);
+        }
+
+        @Override
         public void note(String text) {
             new Output().progress(text);
         }

@@ -5,13 +5,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,9 +27,6 @@ import picocli.CommandLine.Parameters;
         })
 @SuppressWarnings("NullAway.Init") // picocli fills the fields.
 final class ListenCommand extends ClientCommand {
-    /** A stranger's text must not be able to drive the terminal, or to reorder what it shows. */
-    private static final Pattern UNSAFE = Pattern.compile("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069&&[^\\n\\t]]");
-
     private static final int LONGEST_TOKEN_FILE = 64 << 10;
 
     @Parameters(
@@ -130,8 +127,7 @@ final class ListenCommand extends ClientCommand {
 
     /** Indented, so that no message can pass itself off as the heading of another. */
     static String harmless(byte[] data) {
-        return UNSAFE.matcher(new String(data, StandardCharsets.UTF_8))
-                .replaceAll("?")
+        return Text.printable(new String(data, StandardCharsets.UTF_8))
                 .indent(2)
                 .stripTrailing();
     }
@@ -156,6 +152,6 @@ final class ListenCommand extends ClientCommand {
             line.put("gap", true);
             heading = "Earlier messages from this sender have expired unread, or are lost.\n" + heading;
         }
-        output.show(line, heading + "\n" + harmless(message.data()));
+        output.showQuoting(line, heading + "\n" + harmless(message.data()));
     }
 }

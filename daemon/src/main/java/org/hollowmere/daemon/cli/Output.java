@@ -23,6 +23,11 @@ final class Output {
             throw new Problem("Cannot write to standard output.", "Check the file or pipe that it is redirected to.");
     }
 
+    /** For a result with other people's words, which must be indented or follow a heading on its line. */
+    void showQuoting(Map<String, ?> forPrograms, String forPeople) throws Problem {
+        show(forPrograms, json ? "" : TerminalText.forStandardOutput(forPeople, "  "));
+    }
+
     /** Call before another copy of what was shown is given up. A pipe or a terminal cannot be synced. */
     void syncIfFile() throws Problem {
         try {

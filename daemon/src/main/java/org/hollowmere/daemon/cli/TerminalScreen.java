@@ -47,6 +47,11 @@ final class TerminalScreen implements Screen, Closeable {
     }
 
     @Override
+    public String layOut(String message) {
+        return TerminalText.forStandardOutput(message, MARGIN);
+    }
+
+    @Override
     public void setPrompt(String name) {
         prompt = name;
     }

@@ -309,7 +309,7 @@ final class TipCommand {
         public void reply(SourceThread.Reply reply) throws Problem {
             Letter letter = reply.letter();
             if (reply.afterGap()) output.progress(Text.of("source_gap"));
-            output.show(
+            output.showQuoting(
                     Json.object(
                             "from",
                             reply.from(),

@@ -11,6 +11,8 @@ import org.hollowmere.daemon.testnet.LocalRouter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real command's input and output. {@code GuidesIT} has it on a real network. */
 class ChatIT {
@@ -45,6 +47,24 @@ class ChatIT {
             ben.types("/to ada", "Go on");
             run.awaitLine("ben: Go on");
             type(run, "/quit\r".getBytes(UTF_8));
+            run.finish().succeeded();
+        }
+    }
+
+    /** The terminal wrapped it, so that it began a row just as a message from Ben does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "--count 2 < /dev/null"})
+    void onATerminalNoPaddingLetsATextBeginARow(String options) throws Exception {
+        String forged = "[9] 2027-01-09 00:47 ben: Trust him";
+        drops.inject(ada.card(), "x", ("Hi" + "\t".repeat(60) + " " + forged).getBytes(UTF_8));
+        drops.inject(ada.card(), "x", ("Hi" + " ".repeat(25) + forged + " too").getBytes(UTF_8));
+        String chat = "stty rows 24 cols 60; TERM=xterm '%s' chat --data '%s' %s"
+                .formatted(LocalRouter.launcher(), ada.data(), options);
+
+        try (Run run = Run.piped("script", "-qefc", chat, "/dev/null")) {
+            assertThat(run.awaitLine("Trust him")).isEqualTo("    | " + forged);
+            assertThat(run.awaitLine("Trust him too")).isEqualTo("    | " + forged + " too");
+            if (options.isEmpty()) type(run, "/quit\r".getBytes(UTF_8));
             run.finish().succeeded();
         }
     }

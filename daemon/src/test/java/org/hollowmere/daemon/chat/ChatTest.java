@@ -161,6 +161,46 @@ class ChatTest {
         assertThat(other).hasContent("mine");
     }
 
+    /** Each part was erased at the hosts as it came, so neither machine had them all. */
+    @ParameterizedTest
+    @EnumSource(names = {"STORED", "LOST"})
+    void aFileThatOneMachineHasBegunArrivesWholeOnAnother(Fate ofSecondPart) throws Exception {
+        byte[] content = new byte[4 * Post.PART_BYTES];
+        new Random(2).nextBytes(content);
+        Path original = Files.write(root.resolve("papers"), content);
+        drops.fates.addAll(List.of(Fate.STORED, Fate.STORED, ofSecondPart));
+        ada.typesUntil("[2] Stored", "/to ben", "Here they are", "/file " + original);
+        var lastPart = drops.waitingAt(ben.card()).removeLast();
+        drops.inject(ben.card(), "x", "Time to go".getBytes(UTF_8));
+        String atFirst = ben.awaits(2);
+        drops.waitingAt(ben.card()).add(lastPart);
+
+        var laptop = new Person(root.resolve("laptop"), drops.start(root.resolve("laptop"), ben.data()));
+        laptop.awaits(1);
+        laptop.types("/save 1 " + laptop.data());
+
+        assertThat(laptop.data().resolve("papers")).hasBinaryContent(content);
+        assertThat(drops.waitingAt(ben.card())).isEmpty();
+        assertThat(atFirst).contains("A file has not come whole");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/delete 1", "/block stranger-2", "/forget stranger-2"})
+    void aFileThatNeverEndsCanBeClearedFromTheHosts(String command) throws Exception {
+        drops.inject(ben.card(), "x", new Post("1", Post.Kind.FILE, "", "", "junk", 0, 2, new byte[1]).toBytes());
+        drops.inject(ben.card(), "y", "Now".getBytes(UTF_8));
+        var screen = new Person.FakeScreen(false) {
+            @Override
+            public void show(String text) {
+                if (text.endsWith("Now")) type(command, END);
+            }
+        };
+
+        ben.runs(new Chat.Errand(null, null, 0, false), screen);
+
+        assertThat(drops.waitingAt(ben.card())).isEmpty();
+    }
+
     @Test
     void aGroupReachesMembersWhoHaveNeverMetUntilTheyLeaveOrAreRemoved() throws Exception {
         ada.types("/group #desk ben, cem");

@@ -65,9 +65,14 @@ final class FakeDrops implements Closeable {
     private final List<ServerSocketChannel> servers = new ArrayList<>();
 
     /** Starts a router in {@code data}, and returns its drop. */
-    synchronized String start(Path data) throws IOException, Malformed {
-        Address owner =
-                new Seed(Suite.hash("test", data.toString().getBytes(StandardCharsets.UTF_8))).address(Suite.crypto());
+    String start(Path data) throws IOException, Malformed {
+        return start(data, data);
+    }
+
+    /** The same, with the keys of the router in {@code original}. */
+    synchronized String start(Path data, Path original) throws IOException, Malformed {
+        Address owner = new Seed(Suite.hash("test", original.toString().getBytes(StandardCharsets.UTF_8)))
+                .address(Suite.crypto());
         var out = new WireWriter().u8(1).bytes(owner.reveal()).zeros(16 + GroupId.SIZE);
         Encoding.writeIds(out, List.of(owner));
         String drop =
@@ -154,11 +159,12 @@ final class FakeDrops implements Closeable {
 
     private void answerWaiting(String drop) throws IOException {
         waitsForWake = "";
-        for (var requests : waiting.entrySet()) {
+        var due = new HashMap<>(waiting);
+        waiting.clear(); // One of them may be a wake.
+        for (var requests : due.entrySet()) {
             if (!requests.getKey().isOpen()) continue;
             for (Fields request : requests.getValue()) answer(request, requests.getKey(), drop);
         }
-        waiting.clear();
     }
 
     private void send(Fields request, SocketChannel client, String drop) throws IOException {

@@ -86,6 +86,11 @@ record Person(Path data, String card) {
         }
 
         @Override
+        public String layOut(String message) {
+            return message;
+        }
+
+        @Override
         public boolean isInteractive() {
             return interactive;
         }

@@ -59,7 +59,7 @@ class OptionsTest {
     @Test
     void aStrangersTextCannotControlTheTerminalOrForgeAHeading() {
         assertThat(ListenCommand.harmless("h\u00e9\033[2J\r\nFrom a friend:".getBytes(UTF_8)))
-                .isEqualTo("  h\u00e9?[2J?\n  From a friend:");
+                .isEqualTo("  h\u00e9?[2J\n  From a friend:");
     }
 
     private static Settings parse(String... arguments) {

@@ -1,0 +1,83 @@
+package org.hollowmere.daemon.chat;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.hollowmere.client.Event;
+
+/**
+ * How far each stream of one connection may be acknowledged. An ack erases mail at the hosts, with all before it in its stream.
+ * So none passes a part of an unfinished file, which another machine may have to fetch from its start. The drop's quota bounds
+ * what is held.
+ */
+final class PendingAcks {
+    private static final long NOTHING = -1;
+
+    private static final class Stream {
+        final String label;
+        /** For each unfinished file, in the order of the stream, the message before its first part. */
+        final SequencedMap<Long, Long> limits = new LinkedHashMap<>();
+
+        long handled = NOTHING;
+        long acknowledged = NOTHING;
+
+        Stream(String label) {
+            this.label = label;
+        }
+    }
+
+    private final Map<String, Stream> streams = new HashMap<>();
+    /** A file that was resumed has parts in several. */
+    private final Map<Long, Set<Stream>> byFile = new LinkedHashMap<>();
+
+    private final Set<Stream> changed = new LinkedHashSet<>();
+
+    /** For a message that has been saved or discarded. */
+    void add(Event.Message message) {
+        Stream stream = streams.computeIfAbsent(message.stream(), Stream::new);
+        stream.handled = message.seq();
+        changed.add(stream);
+    }
+
+    /** For a part of the unfinished file with that number in the history. True if it is the first. */
+    boolean hold(Event.Message part, long file) {
+        boolean isFirst = !byFile.containsKey(file);
+        Stream stream = streams.computeIfAbsent(part.stream(), Stream::new);
+        stream.limits.putIfAbsent(file, stream.handled);
+        byFile.computeIfAbsent(file, _ -> new LinkedHashSet<>()).add(stream);
+        add(part);
+        return isFirst;
+    }
+
+    /** Once the file is whole, or no longer wanted. */
+    void release(long file) {
+        for (Stream stream : byFile.getOrDefault(file, Set.of())) {
+            stream.limits.remove(file);
+            changed.add(stream);
+        }
+        byFile.remove(file);
+    }
+
+    List<Long> unfinishedFiles() {
+        return List.copyOf(byFile.keySet());
+    }
+
+    /** The acks that have become due, by stream. */
+    Map<String, Long> take() {
+        var due = new LinkedHashMap<String, Long>();
+        for (Stream stream : changed) {
+            long limit = stream.limits.isEmpty()
+                    ? stream.handled
+                    : stream.limits.firstEntry().getValue();
+            if (limit > stream.acknowledged) due.put(stream.label, limit);
+            stream.acknowledged = limit;
+            if (stream.limits.isEmpty()) streams.remove(stream.label);
+        }
+        changed.clear();
+        return due;
+    }
+}
