@@ -88,8 +88,12 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
 
     /** What a new stream would be told of the peer. */
     LeaseSet resolve(App peer) {
+        return resolve(peer, -1);
+    }
+
+    LeaseSet resolve(App peer, long newerThan) {
         var found = new ArrayList<LeaseSet>();
-        destination().resolve(peer.destination().address(), -1, new Resolver.Answer() {
+        destination().resolve(peer.destination().address(), newerThan, new Resolver.Answer() {
             @Override
             public void onFound(LeaseSet leaseSet) {
                 found.add(leaseSet);
@@ -97,7 +101,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
 
             @Override
             public void onFailed(Reason reason) {
-                destination().resolve(peer.destination().address(), -1, this);
+                destination().resolve(peer.destination().address(), newerThan, this);
             }
         });
         network.runUntil(() -> !found.isEmpty());

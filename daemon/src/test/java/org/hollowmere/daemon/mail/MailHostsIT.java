@@ -38,11 +38,16 @@ class MailHostsIT {
                 address = owner.openOneCopyMailbox("box");
                 send(source, "held", address, 0, 50);
             }
+            Run.await(
+                    "the clock to pass this run's version",
+                    () -> versionOf(source, address) + 1_000 < System.currentTimeMillis());
+            long movedAt = System.currentTimeMillis();
             Run.await("the reader to have gone", () -> opensWith(token));
             try (Client owner = NETWORK.connect(5)) {
                 assertThat(owner.openMailbox("box")).isEqualTo(address);
                 assertThat(NETWORK.data(5).resolve("mail/box.db")).doesNotExist();
-                Client.await(source.request("lookup", "address", address));
+                // For 30 s, both floodfills that a lookup asks may still have the record of the run before the move.
+                Run.await("the new run's record", () -> versionOf(source, address) > movedAt);
                 send(source, "stored", address, 1, 50);
                 send(source, "stored", address, 2, 1 << 20);
                 List<Event.Message> shown = take(owner, 3);
@@ -102,6 +107,10 @@ class MailHostsIT {
             assertThat(e.code()).isEqualTo("in_use");
             return false;
         }
+    }
+
+    private static long versionOf(Client source, String address) throws IOException {
+        return Client.await(source.request("lookup", "address", address)).number("version");
     }
 
     /** Each label is also what its receipts must stand for. */

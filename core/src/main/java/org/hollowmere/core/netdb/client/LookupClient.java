@@ -181,16 +181,23 @@ public final class LookupClient {
                     && waiters.stream().anyMatch(waiter -> newest.version() > waiter.newerThan);
             // One floodfill may lack a slot, which would then get none of a burst of streams.
             boolean wantsAllSlots = newest.slot().shared() && waiters.size() > 1 && query.wanted.equals(SlotSet.ALL);
-            return ((isNews && !wantsAllSlots) || !othersAwaited) && completeWithKnownRecord()
+            // One may also still have an earlier run's record, and a caller that avoids the cache wants the newest.
+            boolean hearsAll = wantsAllSlots || waiters.stream().anyMatch(waiter -> !waiter.mayUseCache);
+            return ((isNews && !hearsAll) || !othersAwaited) && completeWithKnownRecord()
                     ? Lookup.Use.ENOUGH
                     : Lookup.Use.WAIT_FOR_NEWER;
         }
 
-        /** Under long queues every reply may miss its deadline, so a late record is kept for the next lookup. So is another slot's. */
+        /**
+         * Under long queues every reply may miss its deadline, so a late record is kept for the next lookup. So is another
+         * slot's, and a newer version, which may be that of a new run.
+         */
         @Override
         public void onLateRecord(NetDbReply.Found found) {
             SlotSet slot = SlotSet.of(found.record().freshness().slot().number());
-            boolean isOfUse = !heard || (!found.others().isEmpty() && cache.reusable(address, slot) == null);
+            LeaseSet known = cache.get(address, slot);
+            boolean isNewer = known != null && found.record().freshness().version() > known.version();
+            boolean isOfUse = !heard || isNewer || (!found.others().isEmpty() && cache.reusable(address, slot) == null);
             if (!isOfUse || keep(found) == null) return;
             heard = true;
             Pending next = pending.get(query);
