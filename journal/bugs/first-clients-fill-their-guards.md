@@ -1,6 +1,6 @@
 # A crowd of clients that started with a new network filled its few guards, and kept them
 
-    Findings: new
+    Findings: K17, K71
     Status: fixed
     Test: FirstClientsTest
 

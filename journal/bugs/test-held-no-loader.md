@@ -1,5 +1,6 @@
 # Three tests believed that they held a mailbox's loading up
 
+    Findings: K87
     Status: fixed
     Test: MailboxesTest
 
@@ -10,3 +11,5 @@
 **A wrong guess** was that the router had not yet noticed a closed connection.
 
 **Cure.** The driver is made to take the lock again, and the tests fail unless a thread has really waited for it.
+
+**Checked again at bac96f4a.** A later list took this failure for unexplained, and guessed that the router might not yet have read the later reader's end. It does: `hasInputEnded` reads ahead. The test passed 240 times in a row on full cores.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,24 @@ public final class TcpApp implements AutoCloseable {
         ByteBuffer rest = ByteBuffer.wrap(bytes);
         reactor.runUntil(() -> offer(rest));
         return this;
+    }
+
+    /** Writes as fast as the router reads, for at most so long, and closes. The kernel's delays take no time. */
+    public void uploadAndClose(int bytes, long millis) throws IOException {
+        ByteBuffer rest = ByteBuffer.allocateDirect(bytes);
+        long end = reactor.now() + millis;
+        reactor.expect(channel, SelectionKey.OP_READ);
+        reactor.runUntil(() -> offer(rest) || reactor.now() >= end);
+        close();
+    }
+
+    /** Reads as fast as the router writes, to the end. The kernel's delays take no time. */
+    public Ending drain() throws IOException {
+        SocketChannel routersEnd = reactor.expect(channel, SelectionKey.OP_WRITE);
+        reactor.runUntil(() ->
+                poll() >= 0 && (!routersEnd.isOpen() || routersEnd.socket().isOutputShutdown()));
+        while (ending == null) poll();
+        return ending;
     }
 
     /** Writes what fits. True if that was everything. */

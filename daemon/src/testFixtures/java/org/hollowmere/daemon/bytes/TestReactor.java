@@ -5,6 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -18,6 +21,9 @@ public final class TestReactor implements Reactor, AutoCloseable {
 
     private final Timers timers = new Timers(0);
     private final Selector selector;
+
+    /** The operations for which a socket is sure to become ready, however long the kernel takes. */
+    private final Map<SelectionKey, Integer> due = new HashMap<>();
 
     public TestReactor() {
         try {
@@ -38,6 +44,24 @@ public final class TestReactor implements Reactor, AutoCloseable {
     public void runFor(long millis) {
         long end = now() + millis;
         while (now() < end) turn();
+    }
+
+    /**
+     * This application will keep its router's end ready for an operation, by writing or reading without pause until the end.
+     * So if the router waits for that, only the kernel is late, as it is by 40 ms with a delayed ack. Time then stands still,
+     * or that delay would count as minutes. Returns the router's end.
+     */
+    SocketChannel expect(SocketChannel application, int operation) throws IOException {
+        for (SelectionKey key : selector.keys()) {
+            if (key.isValid()
+                    && key.channel() instanceof SocketChannel end
+                    && application.getLocalAddress().equals(end.getRemoteAddress())
+                    && application.getRemoteAddress().equals(end.getLocalAddress())) {
+                due.put(key, operation);
+                return end;
+            }
+        }
+        throw new AssertionError("the router has no end of this connection");
     }
 
     @Override
@@ -75,11 +99,19 @@ public final class TestReactor implements Reactor, AutoCloseable {
     private void turn() {
         try {
             int served = selector.selectNow(TestReactor::serve);
-            long due = timers.run();
-            if (served == 0) timers.advance(Math.min(due, now() + LONGEST_STEP_MILLIS));
+            long next = timers.run();
+            if (served == 0 && !isKernelLate()) timers.advance(Math.min(next, now() + LONGEST_STEP_MILLIS));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private boolean isKernelLate() {
+        due.keySet().removeIf(key -> !key.isValid());
+        for (var each : due.entrySet()) {
+            if ((each.getKey().interestOps() & each.getValue()) != 0) return true;
+        }
+        return false;
     }
 
     private static void serve(SelectionKey key) {
