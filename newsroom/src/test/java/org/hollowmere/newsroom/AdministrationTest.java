@@ -18,6 +18,7 @@ import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Test;
@@ -234,9 +235,8 @@ class AdministrationTest {
 
     /** The first, as after both have been published. */
     private static Administration merged(Administration first, Administration second) throws Exception {
-        List<Seating> seatings =
-                first.file().seats().merge(second.file().seats()).seatings();
-        new RosterFile(first.roster().merge(second.roster()), seatings, Optional.empty(), 0, 0)
+        Seats seats = Seats.of(first.file().seats().merge(second.file().seats()));
+        new RosterFile(first.roster().merge(second.roster()), seats, Optional.empty(), 0)
                 .write(first.folder().roster());
         return Administration.open(first.folder().path(), TODAY);
     }

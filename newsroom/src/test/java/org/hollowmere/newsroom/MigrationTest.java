@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.WireReader;
@@ -286,6 +288,50 @@ class MigrationTest {
     }
 
     @Test
+    void anOldCopyThatIsMigratedLaterSeatsNoHostThatWasRemoved() throws Exception {
+        copy(2);
+        // The copy has another second host, with a number that would win.
+        Path folder = root.resolve("spare");
+        Address first = OldHostKey.parseAny(Files.readString(folder.resolve("host-1.key")))
+                .address();
+        Address removed = Seed.generate(new SplittableRandom(1)).address(Suite.crypto());
+        Files.write(folder.resolve("host-7.pub"), removed.reveal());
+        outnumberWithVersion2(
+                folder,
+                9,
+                List.of(
+                        first,
+                        removed,
+                        OldHostKey.parseAny(Files.readString(folder.resolve("host-2.key")))
+                                .address()));
+        try (FakeNewsroom newsroom = migrate()) {
+            newsroom.startAndImport(2);
+            newsroom.publish();
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.awaitCaughtUp();
+            Administration spare = Administration.migrate(folder, Optional.empty(), day);
+            int successor = spare.replaceHost("1", Leaving.SEIZED);
+
+            assertThatThrownBy(() -> RosterPublication.publish(
+                            spare.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE))
+                    .isInstanceOf(Problem.class);
+            assertThat(SeatKey.parse(Files.readString(spare.folder().hostKey(successor)))
+                            .view()
+                            .hosts())
+                    .doesNotContain(removed);
+
+            Files.copy(folder.resolve("roster.old"), folder.resolve("roster"), StandardCopyOption.REPLACE_EXISTING);
+            Administration.migrate(folder, Optional.empty(), day);
+            assertThatThrownBy(() -> RosterPublication.publish(
+                            spare.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE))
+                    .hasMessageContaining("Another copy of the folder has been migrated");
+            for (int host = 1; host <= 3; host++)
+                assertThat(newsroom.host(host).store().standing().view().hosts())
+                        .isEqualTo(newsroom.admin.file().seats().hosts());
+        }
+    }
+
+    @Test
     void aFolderIsMigratedOnceHoweverOftenThatIsCutShort() throws Exception {
         copy(2);
         Path folder = root.resolve("admin");
@@ -438,6 +484,14 @@ class MigrationTest {
     }
 
     private static void outnumberWithVersion2(Path folder, int number) throws Exception {
+        outnumberWithVersion2(
+                folder,
+                number,
+                OldRoster.read(new WireReader(Files.readAllBytes(folder.resolve("roster"))))
+                        .hosts());
+    }
+
+    private static void outnumberWithVersion2(Path folder, int number, List<Address> hosts) throws Exception {
         OldRoster last = OldRoster.read(new WireReader(Files.readAllBytes(folder.resolve("roster"))));
         var terms = new WireWriter()
                 .u32(number)
@@ -446,7 +500,7 @@ class MigrationTest {
                 .u8(0)
                 .u32(0);
         Encoding.writeText(terms, last.terms().name());
-        Encoding.writeIds(terms, last.hosts());
+        Encoding.writeIds(terms, hosts);
         Encoding.writeList(
                 terms,
                 last.terms().journalists(),

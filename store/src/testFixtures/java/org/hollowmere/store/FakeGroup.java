@@ -20,6 +20,7 @@ import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.host.StoreHost;
@@ -120,7 +121,7 @@ public final class FakeGroup implements AutoCloseable {
 
     /** Signs a new host into a seat, and returns its number. It has an empty disk, and does not run yet. */
     public int replace(int seat, boolean drain) {
-        keys.add(SeatKey.replacing("test", root, seatings(), seat, drain));
+        keys.add(Seats.of(seatings()).replace("test", root, seat, !drain).key());
         return keys.size() - 1;
     }
 

@@ -115,8 +115,11 @@ final class MailHostsCommand {
             description = "Show each host's health, and how much each token holds. It fails unless all three serve.")
     void status(@Mixin JoinOptions join, @Mixin Output output) throws Problem {
         GroupFolder group = GroupFolder.open(folder);
-        Operator.Report report = online(group, join, operator -> operator.status(STATUS_LIMIT));
-        if (report.quorum().assurance() == Assurance.ALL) group.onAllServing();
+        Operator.Report report = online(group, join, operator -> {
+            Operator.Report answers = operator.status(STATUS_LIMIT);
+            group.learn(operator.group().view(), answers.quorum()::serves);
+            return answers;
+        });
         boolean isOpen = report.quorum().assurance().isAtLeast(Assurance.CONFIRMED);
         var text = new ArrayList<>(List.of(
                 isOpen ? "The group is open." : "The group is closed: its mailboxes refuse mail, and cannot be read."));
@@ -128,7 +131,16 @@ final class MailHostsCommand {
                     "Two hosts were out of service together until %s. Earlier mail is lost if both had old or empty disks."
                             .formatted(Instant.ofEpochMilli(time).truncatedTo(ChronoUnit.SECONDS)));
         });
+        json.put("waiting", waiting(group, text));
         output.show(json, String.join("\n", text));
+        Seating lost = group.seats().outranked().stream().findFirst().orElse(null);
+        if (lost != null) {
+            throw new Problem(
+                    "This folder's host-%d.key replaces nobody: another copy of the folder has given seat %d to another host."
+                            .formatted(lost.number(), lost.seat() + 1),
+                    "Run `hollowmere mail-hosts replace %d` again, with --seized if that host is in other hands, or with --cancel if it is to stay."
+                            .formatted(lost.seat() + 1));
+        }
         if (report.quorum().assurance() != Assurance.ALL) {
             throw new Problem(
                     "Not every host serves.", "Start any that is down, or use `hollowmere mail-hosts replace SEAT`.");
@@ -146,15 +158,26 @@ final class MailHostsCommand {
             // journal/decisions/mailboxes-on-the-store.md.
             @Option(names = "--seized", description = "The old host may be in other hands, so copy nothing from it.")
                     boolean seized,
+            @Option(names = "--cancel", description = "Delete the key that was made for this seat, and never started.")
+                    boolean cancel,
             @Mixin Output output)
             throws Problem {
         if (seat < 1 || seat > Seating.SEATS)
             throw new Problem("There is no seat " + seat + ".", "The seats are 1, 2 and 3.");
+        if (cancel) {
+            if (seized) throw new Problem("--cancel does not go with --seized.", "Nothing was changed.");
+            Path deleted = GroupFolder.open(folder).cancelReplacement(seat - 1);
+            output.show(
+                    Json.object("ok", true),
+                    deleted + " is deleted. Delete any copy of it too, since starting it could still replace a host.");
+            return;
+        }
         Path file = GroupFolder.open(folder).replace(seat - 1, seized);
         output.show(Json.object("ok", true, "file", file.toString()), file.toString());
         output.progress(
                 "Start a router on the new machine with --mail-host and that file. Keep both other hosts running until"
                         + " `hollowmere mail-hosts status` shows that it serves. Tokens stay good.");
+        if (seized) output.progress("Run that command now too, so that the other hosts stop using the old one.");
     }
 
     @Command(
@@ -173,8 +196,12 @@ final class MailHostsCommand {
             Map<String, Object> host =
                     Json.object("seat", seating.seat() + 1, "host", seating.number(), "state", state);
             hosts.add(host);
-            String line = "Seat %d (host-%d.key): %s"
-                    .formatted(seating.seat() + 1, seating.number(), state.replace('_', ' '));
+            String line = "Seat %d (host-%d.key%s): %s"
+                    .formatted(
+                            seating.seat() + 1,
+                            seating.number(),
+                            group.hasOtherKeyNumberedAs(seating) ? " of another copy of the folder" : "",
+                            state.replace('_', ' '));
             text.add(
                     status == null
                             ? line
@@ -187,6 +214,17 @@ final class MailHostsCommand {
             warnings.forEach(warning -> text.add("  " + warning));
         }
         return hosts;
+    }
+
+    private static List<Map<String, Object>> waiting(GroupFolder group, List<String> text) {
+        var keys = new ArrayList<Map<String, Object>>();
+        for (Seating key : group.seats().waiting()) {
+            keys.add(Json.object("seat", key.seat() + 1, "host", key.number()));
+            text.add(
+                    "host-%d.key has not started, and takes seat %d when it does. `hollowmere mail-hosts replace %d --cancel` deletes it."
+                            .formatted(key.number(), key.seat() + 1, key.seat() + 1));
+        }
+        return keys;
     }
 
     private static List<Map<String, Object>> tokens(GroupFolder group, Operator.Report report, List<String> text)
@@ -240,7 +278,7 @@ final class MailHostsCommand {
             }
             Operator operator = group.operator(network);
             T result = errand.run(operator);
-            group.learn(operator.group().view());
+            group.learn(operator.group().view(), _ -> false);
             return result;
         } catch (IOException e) {
             throw Problem.cannot("reach the hosts", e, "Check this machine's connection, and try again.");

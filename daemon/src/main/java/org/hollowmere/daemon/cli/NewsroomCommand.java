@@ -130,8 +130,17 @@ final class NewsroomCommand {
             @Option(
                             names = "--lost",
                             description = "It is gone for good, so do not wait for an earlier replacement to catch up.")
-                    boolean lost)
+                    boolean lost,
+            @Option(names = "--cancel", description = "Delete the key that was made for its place, and never started.")
+                    boolean cancel)
             throws Problem {
+        if (cancel) {
+            if (seized || lost)
+                throw new Problem("--cancel goes with neither --seized nor --lost.", "Nothing was changed.");
+            change(admin -> System.out.println("The key of host " + admin.cancelReplacement(host)
+                    + " is deleted. Delete any copy of it too, since starting it could still replace a host."));
+            return;
+        }
         Administration.Leaving how = seized
                 ? Administration.Leaving.SEIZED
                 : lost ? Administration.Leaving.LOST : Administration.Leaving.RETIRED;
@@ -343,8 +352,12 @@ final class NewsroomCommand {
                 terms.number(),
                 LocalDate.ofEpochDay(terms.expires()),
                 terms.retentionDays());
-        for (Seating host : file.seatings())
-            System.out.printf("  host %-7s %s%n", file.label(host), new Folder(folder).describeKey(host));
+        for (Seating host : file.hosts().all()) {
+            String remark = file.hosts().waiting().contains(host)
+                    ? " (new, and not known to have started)"
+                    : file.seatings().contains(host) ? "" : " (replaced)";
+            System.out.printf("  host %-7s %s%s%n", file.label(host), new Folder(folder).describeKey(host), remark);
+        }
         for (Journalist journalist : terms.journalists())
             System.out.println("  journalist   " + JournalistNames.of(journalist, terms.journalists()));
         if (file.seatings().size() < Seating.SEATS) {

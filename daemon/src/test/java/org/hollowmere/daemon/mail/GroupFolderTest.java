@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.hollowmere.daemon.mail.hosts.GroupFolder;
 import org.hollowmere.daemon.mail.hosts.MailPolicy;
 import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.store.Polling;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.HostedStore;
@@ -24,10 +25,9 @@ class GroupFolderTest {
         SeatKey newcomer = HostedStore.readKey(group.replace(0, false), MailPolicy.PURPOSE);
 
         assertThat(hostsInANewToken(folder)).isEqualTo(before);
-        group.onAllServing();
+        group.learn(before, before.hosts()::contains);
         assertThatThrownBy(() -> group.replace(1, false)).hasMessageContaining("not known to serve");
-        group.learn(newcomer.view());
-        group.onAllServing();
+        group.learn(newcomer.view(), newcomer.view().hosts()::contains);
         assertThat(group.replace(1, false)).hasFileName("host-6.key");
     }
 
@@ -37,6 +37,82 @@ class GroupFolderTest {
 
         assertThat(hostsInANewToken(folder).hosts()).contains(newcomer.address());
         assertThat(newcomer.view().formers()).isEmpty();
+    }
+
+    @Test
+    void aBackupOfTheFolderOustsASeizedHostThatItHasNeverHeardOf(@TempDir Path root) throws Exception {
+        GroupFolder group = GroupFolder.create(root.resolve("group"));
+        GroupFolder backup = backUp(root);
+        group.replace(1, false);
+        SeatKey seized = key(group.replace(1, false));
+        Polling.await(
+                "a later time",
+                () -> System.currentTimeMillis()
+                        > seized.view().seatings().get(1).rank());
+
+        SeatKey fresh = key(backup.replace(1, true));
+        assertThat(seized.view().merge(fresh.view()).hosts())
+                .contains(fresh.address())
+                .doesNotContain(seized.address());
+    }
+
+    @Test
+    void aKeyThatHasLostToAnotherCopysIsReportedUntilTheSeatIsReplacedAgain(@TempDir Path root) throws Exception {
+        GroupFolder group = GroupFolder.create(root.resolve("group"));
+        GroupFolder backup = backUp(root);
+        SeatKey lower = key(backup.replace(1, true));
+        group.learn(lower.view(), _ -> false);
+        SeatKey higher = key(group.replace(1, true));
+
+        for (int times = 0; times < 2; times++)
+            backup.learn(higher.view(), higher.view().hosts()::contains);
+        assertThat(GroupFolder.open(root.resolve("backup")).seats().outranked()).hasSize(1);
+        SeatKey again = key(backup.replace(1, true));
+        assertThat(backup.seats().outranked()).isEmpty();
+        assertThat(higher.view().merge(again.view()).hosts()).contains(again.address());
+    }
+
+    @Test
+    void aKeyThatWasNeverStartedOustsNobodyAndCanBeCancelled(@TempDir Path folder) throws Exception {
+        GroupFolder group = GroupFolder.create(folder);
+        var healthy = group.seatings().get(1).host();
+        Path unused = group.replace(1, false);
+
+        assertThat(key(group.replace(2, true)).view().hosts()).contains(healthy);
+        assertThat(hostsInANewToken(folder).hosts()).contains(healthy);
+        assertThatThrownBy(() -> group.cancelReplacement(2)).hasMessageContaining("No unused key");
+        assertThat(group.cancelReplacement(1)).isEqualTo(unused).doesNotExist();
+        assertThat(group.replace(2, false)).hasFileName("host-6.key");
+    }
+
+    @Test
+    void aSeatThatIsReplacedTwiceIsStillCopiedFromItsRunningHost(@TempDir Path folder) throws Exception {
+        GroupFolder group = GroupFolder.create(folder);
+        var running = group.seatings().getFirst().host();
+        for (int times = 0; times < 6; times++)
+            assertThat(key(group.replace(0, false)).view().formers()).contains(running);
+        group.replace(0, true);
+        assertThat(key(group.replace(0, false)).view().formers()).doesNotContain(running);
+    }
+
+    @Test
+    void aStatusThatBeganEarlierDoesNotUndoASeizure(@TempDir Path folder) throws Exception {
+        SeatKey started = key(GroupFolder.create(folder).replace(0, false));
+        GroupFolder monitor = GroupFolder.open(folder);
+        SeatKey fresh = key(GroupFolder.open(folder).replace(2, true));
+
+        monitor.learn(started.view(), started.view().hosts()::contains);
+        assertThat(hostsInANewToken(folder).hosts()).contains(started.address(), fresh.address());
+    }
+
+    private static GroupFolder backUp(Path root) throws Exception {
+        Path backup = Files.createDirectory(root.resolve("backup"));
+        Files.copy(root.resolve("group/group.key"), backup.resolve("group.key"));
+        return GroupFolder.open(backup);
+    }
+
+    private static SeatKey key(Path file) throws Exception {
+        return HostedStore.readKey(file, MailPolicy.PURPOSE);
     }
 
     private static View hostsInANewToken(Path folder) throws Exception {

@@ -28,6 +28,7 @@ import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.StoreHost;
 import org.hollowmere.store.platform.Futures;
@@ -177,7 +178,11 @@ final class World {
 
     void replace(int seat) {
         hosts.get(seat).machine.kill();
-        hosts.set(seat, new Host(SeatKey.replacing(MailPolicy.PURPOSE, root, seatings(), seat, false)));
+        hosts.set(
+                seat,
+                new Host(Seats.of(seatings())
+                        .replace(MailPolicy.PURPOSE, root, seat, true)
+                        .key()));
         hosts.get(seat).start();
     }
 

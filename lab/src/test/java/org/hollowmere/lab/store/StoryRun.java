@@ -37,6 +37,7 @@ import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.host.StoreHost;
@@ -224,7 +225,8 @@ final class StoryRun {
     private void replace(int seat, boolean drain, boolean spare) {
         View known = spare ? hosts.getFirst().key.view() : seatings();
         boolean isSeized = hosts.stream().anyMatch(host -> host.seat == seat && !host.isHonest());
-        HostMachine added = add(SeatKey.replacing("test", root, known, seat, drain && !isSeized), List.of());
+        HostMachine added = add(
+                Seats.of(known).replace("test", root, seat, !drain || isSeized).key(), List.of());
         added.blank = true;
         added.start(network, false);
     }

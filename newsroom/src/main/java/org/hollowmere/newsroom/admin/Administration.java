@@ -26,6 +26,7 @@ import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Platform;
@@ -80,7 +81,7 @@ public final class Administration {
         RosterFile file = firstFile(
                 root,
                 List.of(new Founding(Names.tidy(name), 0), renewal),
-                keys.getFirst().view().seatings(),
+                Seats.of(keys.getFirst().view()),
                 today);
         var administration = new Administration(folder, root, file, today);
         folder.create(root, () -> {
@@ -133,8 +134,9 @@ public final class Administration {
             }
             statements.addAll(old.statements(today));
             old.keepRosters();
-            var administration =
-                    new Administration(folder, root, firstFile(root, statements, old.seatings(root), today), today);
+            Seats hosts =
+                    Seats.of(View.of(GroupId.of(root), old.seatings(root))).numberedAbove(old.lastHostNumber());
+            var administration = new Administration(folder, root, firstFile(root, statements, hosts, today), today);
             if (administration.file.seatings().size() == 1) administration.seat(1, false);
             administration.sign(List.of());
         });
@@ -178,11 +180,12 @@ public final class Administration {
     /** Fills the vacant seat of a newsroom with two hosts. Returns the new host's number. */
     public int addHost() throws Problem {
         int vacant = IntStream.range(0, Seating.SEATS)
-                .filter(seat -> file.seatings().stream().noneMatch(host -> host.seat() == seat))
+                .filter(file.seats()::isVacant)
                 .findFirst()
                 .orElseThrow(() -> new Problem(
                         "A newsroom has at most three hosts.",
                         "To move one to a new machine and key, run `hollowmere newsroom replace-host NUMBER`."));
+        checkNoNewcomerBeside(vacant, "");
         int number = seat(vacant, false);
         sign(List.of());
         return number;
@@ -190,22 +193,26 @@ public final class Administration {
 
     /** Returns the new host's number. It is higher than any before, so an old key is never mistaken for a new. */
     public int replaceHost(String label, Leaving how) throws Problem {
-        Seating leaving = file.seatings().stream()
-                .filter(host -> file.label(host).equals(Names.tidy(label)))
-                .findFirst()
-                .orElseThrow(
-                        () -> new Problem("There is no host " + label + ".", "`hollowmere newsroom show` lists them."));
-        if (how == Leaving.RETIRED && file.newcomer() != 0 && file.newcomer() != leaving.number()) {
-            throw new Problem(
-                    "Host " + file.newcomer()
-                            + " is not known to have caught up, and two new hosts at once would close the newsroom.",
-                    "Nothing was changed. Start it, run `hollowmere newsroom publish` until that says it has caught up, and"
-                            + " bring the file `roster` back here. If host " + label
-                            + " is gone for good too, add --lost.");
-        }
-        int number = seat(leaving.seat(), how != Leaving.SEIZED);
+        Seating leaving = host(label);
+        if (how == Leaving.RETIRED)
+            checkNoNewcomerBeside(leaving.seat(), " If host " + label + " is gone for good too, add --lost.");
+        int number = seat(leaving.seat(), how == Leaving.SEIZED);
         sign(List.of());
         return number;
+    }
+
+    /** Forgets the key that was made for this host's seat, and deletes it. Returns its number. */
+    public int cancelReplacement(String label) throws Problem {
+        Seating unused = file.hosts()
+                .unused(host(label).seat())
+                .orElseThrow(
+                        () -> new Problem(
+                                "No unused key waits for the place of host " + label + ".",
+                                "Nothing was changed. A host that has started, or that succeeds a seized one, can only be replaced."));
+        folder.deleteHostKey(unused);
+        file = file.with(file.hosts().without(unused::equals));
+        sign(List.of());
+        return unused.number();
     }
 
     public void addJournalist(Journalist journalist) throws Problem {
@@ -238,18 +245,42 @@ public final class Administration {
         sign(List.of(), today + Math.min(days, Roster.MAX_DAYS + 1), retentionDays);
     }
 
-    private static RosterFile firstFile(Seed root, List<Statement> statements, List<Seating> seatings, int today)
-            throws Problem {
+    private static RosterFile firstFile(Seed root, List<Statement> statements, Seats hosts, int today) throws Problem {
         Roster roster = Roster.of(NewsroomId.of(root), signed(root, statements)).orElseThrow();
-        return new RosterFile(roster, seatings, Optional.empty(), today + DEFAULT_ROSTER_DAYS, 0);
+        return new RosterFile(roster, hosts, Optional.empty(), today + DEFAULT_ROSTER_DAYS);
     }
 
-    private int seat(int seat, boolean drain) throws Problem {
-        SeatKey key = SeatKey.replacing(NewsroomRecord.PURPOSE, root, file.seats(), seat, drain);
-        int number = key.view().runOf(key.address()).orElseThrow().seating().number();
-        folder.writeHostKey(number, key);
-        file = new RosterFile(roster(), key.view().seatings(), file.warrant(), file.foundsUntil(), number);
-        return number;
+    private Seating host(String label) throws Problem {
+        return file.hosts().all().stream()
+                .filter(host -> file.label(host).equals(Names.tidy(label)))
+                .findFirst()
+                .orElseThrow(
+                        () -> new Problem(
+                                "There is no host " + label + ".",
+                                "`hollowmere newsroom show` lists them. If this folder is an old copy, `renew` and `publish` bring it up to date."));
+    }
+
+    private void checkNoNewcomerBeside(int seat, String moreAdvice) throws Problem {
+        String other = file.hosts().newcomerBeside(seat).map(file::label).orElse(null);
+        if (other == null) return;
+        throw new Problem(
+                "Host " + other
+                        + " is not known to have caught up, and two new hosts at once would close the newsroom.",
+                "Nothing was changed. Start it, run `hollowmere newsroom publish` until that says it has caught up, and"
+                        + " bring the file `roster` back here. If its key is never to be started, run `hollowmere newsroom replace-host "
+                        + other + " --cancel`." + moreAdvice);
+    }
+
+    private int seat(int seat, boolean seized) throws Problem {
+        Seats.Change change =
+                file.hosts().numberedAbove(folder.lastHostNumber()).replace(NewsroomRecord.PURPOSE, root, seat, seized);
+        SeatKey key = change.key();
+        // It learns of the others from `publish`, which first checks that they are the newsroom's present hosts.
+        if (file.isUnpublishedMigration())
+            key = new SeatKey(key.purpose(), key.seed(), View.of(GroupId.of(root), List.of(change.seating())));
+        folder.writeHostKey(change.seating().number(), key);
+        file = file.with(change.seats());
+        return change.seating().number();
     }
 
     /** Any change also renews the roster. It does not shorten it, unless the last renewal was signed under a later date. */
@@ -267,7 +298,7 @@ public final class Administration {
 
     private void save(RosterFile next) throws Problem {
         var warrant = Optional.of(Warrant.sign(root, today + DEFAULT_ROSTER_DAYS));
-        var withWarrant = new RosterFile(next.roster(), next.seatings(), warrant, next.foundsUntil(), next.newcomer());
+        var withWarrant = new RosterFile(next.roster(), next.hosts(), warrant, next.foundsUntil());
         try {
             withWarrant.write(folder.roster());
         } catch (IOException e) {

@@ -16,6 +16,7 @@ import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.group.KeyFiles;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Platform;
@@ -51,7 +52,7 @@ public record Folder(Path path) {
     }
 
     public Path hostKey(int number) {
-        return path.resolve("host-" + number + ".key");
+        return KeyFiles.of(path, number);
     }
 
     /** Where this host's key is, for a person. */
@@ -116,6 +117,24 @@ public record Folder(Path path) {
 
     void checkSigned(Seed root, NewsroomId newsroom) throws Problem {
         if (!newsroom.equals(NewsroomId.of(root))) throw wrongRootKey("it did not sign the roster");
+    }
+
+    int lastHostNumber() throws Problem {
+        try {
+            return KeyFiles.lastNumberIn(path);
+        } catch (IOException e) {
+            throw cannotUse(e);
+        }
+    }
+
+    /** Another host's key of the same number is left. */
+    void deleteHostKey(Seating host) throws Problem {
+        Path file = hostKey(host.number());
+        try {
+            if (describeKey(host).equals(file.toString())) PrivateFiles.delete(file);
+        } catch (IOException e) {
+            throw cannotUse(e);
+        }
     }
 
     void writeHostKey(int number, SeatKey key) throws Problem {

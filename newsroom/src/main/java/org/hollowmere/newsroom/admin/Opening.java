@@ -2,16 +2,14 @@ package org.hollowmere.newsroom.admin;
 
 import java.io.InterruptedIOException;
 import java.util.Locale;
-import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Introductions;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
-import org.hollowmere.store.group.Seating;
-import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Standing;
@@ -22,15 +20,11 @@ record Opening(GroupClient group, RosterFile file) {
     /** @param isNew whether empty hosts are known to have lost nothing */
     void run(boolean isNew, boolean acceptLoss) throws Problem, InterruptedIOException {
         Timeouts timeouts = group.network().timeouts();
-        boolean isMigrated = file.roster().all(RosterEntry.Founding.class).anyMatch(it -> it.origin() != 0);
         // The keys of an earlier version name no seat.
-        if (isNew && isMigrated) group.learn(file.seats());
+        if (isNew && file.isUnpublishedMigration()) group.learn(file.seats());
         Quorum hosts = group.greet(new Patience(Assurance.TWO_HOSTS, Assurance.ONE_HOST, timeouts.response()));
-        if (group.view().runs().isEmpty()) group.learn(file.seats());
-        group.learn(View.of(
-                group.view().group(),
-                file.seatings().stream().filter(this::unseatsSeizedHost).toList()));
-
+        if (group.view().runs().size() < 2) group.learn(file.hosts().held());
+        Introductions.make(group, file.hosts());
         boolean looksNew = hosts.standings().values().stream()
                 .noneMatch(it ->
                         it.state() == Standing.State.SERVING || (it.state().isDonor() && !it.founding()));
@@ -74,12 +68,6 @@ record Opening(GroupClient group, RosterFile file) {
                                         .replace('_', ' ') + ".",
                         "`hollowmere status` on each may say more.");
         };
-    }
-
-    /** Any other seating takes effect when its host starts. */
-    private boolean unseatsSeizedHost(Seating seating) {
-        return seating.formers().isEmpty()
-                && group.view().seatings().stream().anyMatch(held -> held.seat() == seating.seat());
     }
 
     /** Two hosts can begin without it. But one that arrives while they do would make that look like a loss. */

@@ -8,11 +8,14 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.upgrade.OldRoster;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.node.store.SmallFiles;
+import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.wire.Encoding;
@@ -21,13 +24,10 @@ import org.hollowmere.store.wire.Encoding;
  * The file {@code roster}: all that an administrator carries between the root key and the network. Every part that hosts
  * are given is signed.
  *
- * @param seatings the newest that is known of each seat
  * @param warrant lets {@code publish} found the group, or accept a loss. A file that was only fetched has none.
  * @param foundsUntil the day from which empty hosts are no longer taken for new ones. It is 0 once the hosts have served.
- * @param newcomer the number of a replacement that is not known to have caught up, or 0
  */
-public record RosterFile(
-        Roster roster, List<Seating> seatings, Optional<Warrant> warrant, int foundsUntil, int newcomer) {
+public record RosterFile(Roster roster, Seats hosts, Optional<Warrant> warrant, int foundsUntil) {
     private static final int MAX_BYTES = 16 << 20;
 
     public static RosterFile read(Path file) throws Problem {
@@ -53,28 +53,53 @@ public record RosterFile(
 
     private static RosterFile read(WireReader in) throws Malformed {
         Roster roster = Roster.read(in);
-        return new RosterFile(
-                roster,
-                Encoding.list(
-                        in,
-                        Seating.SEATS,
-                        _ -> Seating.read(in, roster.newsroom().group())),
-                Encoding.optional(in, Warrant::read),
-                Encoding.number(in),
-                Encoding.number(in));
+        GroupId group = roster.newsroom().group();
+        List<Seating> planned = Seating.readAll(in, group);
+        Optional<Warrant> warrant = Encoding.optional(in, Warrant::read);
+        int foundsUntil = Encoding.number(in);
+        int newcomer = Encoding.number(in);
+        Seats hosts = in.remaining() > 0 ? Seats.read(in, group) : ofEarlierFile(group, planned, newcomer);
+        return new RosterFile(roster, hosts, warrant, foundsUntil);
+    }
+
+    /** A file of bac96f4a ends with the number of its last newcomer. One without formers succeeds a seized host. */
+    private static Seats ofEarlierFile(GroupId group, List<Seating> planned, int newcomer) {
+        List<Seating> held = planned.stream()
+                .filter(it -> it.number() != newcomer || it.formers().isEmpty())
+                .toList();
+        return new Seats(
+                View.of(group, held),
+                planned.stream().filter(it -> it.number() == newcomer).toList(),
+                0);
     }
 
     public void write(Path file) throws IOException {
         PrivateFiles.replace(file, Encoding.bytesOf(out -> {
             roster.write(out);
-            Encoding.writeList(out, seatings, Seating::write);
+            Encoding.writeList(out, seatings(), Seating::write);
             Encoding.writeOptional(out, warrant, Warrant::write);
-            out.u32(foundsUntil).u32(newcomer);
+            out.u32(foundsUntil).u32(0);
+            hosts.write(out);
         }));
     }
 
+    /** Who has each seat once every new key has been started. */
     public View seats() {
-        return View.of(roster.newsroom().group(), seatings);
+        return hosts.planned();
+    }
+
+    public List<Seating> seatings() {
+        return seats().seatings();
+    }
+
+    /** The number of the last new host that is not known to have caught up, or 0. */
+    public int newcomer() {
+        return hosts.newcomers().stream().mapToInt(Seating::number).max().orElse(0);
+    }
+
+    /** Its hosts are then those of an earlier version's roster, which may be out of date, and name one that was removed. */
+    boolean isUnpublishedMigration() {
+        return foundsUntil > 0 && roster.all(RosterEntry.Founding.class).anyMatch(it -> it.origin() != 0);
     }
 
     public Invitation invitation(List<String> routers) {
@@ -83,14 +108,16 @@ public record RosterFile(
 
     /** How the administrator knows a host: by its number, and its seat too if two copies of the folder gave out that number. */
     public String label(Seating host) {
-        boolean isShared = seatings.stream()
-                        .filter(other -> other.number() == host.number())
-                        .count()
-                > 1;
+        boolean isShared =
+                hosts.all().stream().anyMatch(other -> other.number() == host.number() && other.seat() != host.seat());
         return host.number() + (isShared ? "." + (host.seat() + 1) : "");
     }
 
     RosterFile with(Roster next) {
-        return new RosterFile(next, seatings, warrant, foundsUntil, newcomer);
+        return new RosterFile(next, hosts, warrant, foundsUntil);
+    }
+
+    RosterFile with(Seats next) {
+        return new RosterFile(roster, next, warrant, foundsUntil);
     }
 }

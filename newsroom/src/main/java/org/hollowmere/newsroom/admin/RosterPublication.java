@@ -33,6 +33,7 @@ import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Today;
@@ -79,6 +80,7 @@ public final class RosterPublication implements AutoCloseable {
     public static Result publish(Path path, RpcTransport network, Options options) throws Problem {
         RosterFile file = RosterFile.read(path);
         var hosts = new ArrayList<>(file.seats().hosts());
+        hosts.addAll(file.hosts().held().hosts());
         hosts.addAll(file.seats().formers());
         for (Invitation newer : options.newer.stream().toList()) {
             if (!newer.newsroom().equals(file.roster().newsroom()))
@@ -101,7 +103,7 @@ public final class RosterPublication implements AutoCloseable {
             Roster roster = Roster.of(invitation.newsroom(), theirs.entries)
                     .orElseThrow(() -> new Problem(
                             "The hosts have no roster.", "Publish the file `roster` from the newsroom's folder."));
-            file = new RosterFile(roster, publication.group.view().seatings(), Optional.empty(), 0, 0);
+            file = new RosterFile(roster, Seats.of(publication.group.view()), Optional.empty(), 0);
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -124,27 +126,18 @@ public final class RosterPublication implements AutoCloseable {
         Roster own = file.roster();
         checkDates(own.renewal(), today.network());
         long origin = own.all(Founding.class).findFirst().orElseThrow().origin();
-        OldHosts handover = origin != 0 && file.foundsUntil() > 0
+        OldHosts handover = file.isUnpublishedMigration()
                 ? OldHosts.collect(group.network(), file.seats(), origin, path.resolveSibling("roster-of-hosts"))
                 : OldHosts.NONE;
-        new Opening(group, file).run(today.network() < file.foundsUntil() && handover.isWhole(), acceptLoss);
+        RosterFile checked = handover.isOver() ? withPublishedHosts(path, file) : file;
+        new Opening(group, checked).run(today.network() < file.foundsUntil() && handover.isWhole(), acceptLoss);
 
         Reading theirs = read();
         boolean isVouchedFor = theirs.quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)
                 || theirs.quorum.standings().values().stream().anyMatch(host -> host.state() == Standing.State.SERVING);
         if (!isVouchedFor) throw afterGivingDismissals(own, Opening.whyClosed(theirs.quorum));
         Optional<Roster> published = Roster.of(own.newsroom(), theirs.entries);
-        if (published
-                .filter(it -> !it.all(Founding.class)
-                        .toList()
-                        .containsAll(own.all(Founding.class).toList()))
-                .isPresent()) {
-            throw afterGivingDismissals(
-                    own,
-                    new Problem(
-                            "Another copy of the folder has been migrated, from another roster.",
-                            "Move " + path + " away, and run `hollowmere newsroom fetch`."));
-        }
+        checkSameFounding(path, own, published);
         var union = new Union(own, published, today.earliest());
         Quorum took = write(recordsOf(union.roster(), handover.prekeys(), today));
         if (took.standings().isEmpty()) {
@@ -155,18 +148,36 @@ public final class RosterPublication implements AutoCloseable {
                     why.hint());
         }
 
-        var hosts = new HostReport(file, group.view(), took);
+        var hosts = new HostReport(checked, group.view(), took);
         var updated = new RosterFile(
-                union.roster(),
-                hosts.seatings(),
-                file.warrant(),
-                took.standings().size() > 1 ? 0 : file.foundsUntil(),
-                hosts.newcomer());
+                union.roster(), hosts.seats(), file.warrant(), took.standings().size() > 1 ? 0 : file.foundsUntil());
         var notes = new ArrayList<>(union.notes());
         notes.addAll(hosts.notes());
         notes.addAll(save(path, file, updated));
+        hosts.checkSeated();
         union.checkRenewed(notes);
         return new Result(updated, took.standings().keySet(), notes);
+    }
+
+    /** Another migration was published first, so this one's hosts count for nothing: it may have seated one that was removed. */
+    private RosterFile withPublishedHosts(Path path, RosterFile file) throws Problem, IOException {
+        Reading theirs = read();
+        Optional<Roster> published = Roster.of(file.roster().newsroom(), theirs.entries);
+        if (published.isEmpty()) throw afterGivingDismissals(file.roster(), Opening.whyClosed(theirs.quorum));
+        checkSameFounding(path, file.roster(), published);
+        Seats own = file.hosts();
+        return file.with(own.without(it -> it.rank() == 0 && !own.newcomers().contains(it))
+                .learn(group.view(), _ -> false));
+    }
+
+    private void checkSameFounding(Path path, Roster own, Optional<Roster> published) throws Problem, IOException {
+        List<Founding> ours = own.all(Founding.class).toList();
+        if (published.isEmpty() || published.get().all(Founding.class).toList().containsAll(ours)) return;
+        throw afterGivingDismissals(
+                own,
+                new Problem(
+                        "Another copy of the folder has been migrated, from another roster.",
+                        "Move " + path + " away, and run `hollowmere newsroom fetch`."));
     }
 
     private static void checkDates(RosterEntry.Renewal renewal, int today) throws Problem {

@@ -134,10 +134,15 @@ public final class OldFolder {
         for (int seat = 0; seat < seated; seat++) {
             List<Address> formers =
                     hosts.stream().skip(seated).limit(Seating.MAX_FORMERS).toList();
-            seatings.add(
-                    Seating.sign(root, seat, requireNonNull(numbers.get(hosts.get(seat))), hosts.get(seat), formers));
+            seatings.add(Seating.sign(
+                    root, seat, 0, requireNonNull(numbers.get(hosts.get(seat))), hosts.get(seat), formers));
         }
         return seatings;
+    }
+
+    /** The highest number that a host has had, even one that was removed. */
+    public int lastHostNumber() throws Problem {
+        return hostNumbers().values().stream().reduce(0, Math::max);
     }
 
     private static Renewal renewal(int number, int today, int expires, int retentionDays) {

@@ -23,9 +23,10 @@ import org.hollowmere.store.rpc.RpcTransport;
  *
  * @param prekeys so that sources can write before any desk has been opened
  * @param isWhole whether at most one of the old hosts lacks its disk, so that no confirmed mail can be missing
+ * @param isOver whether a migration has been published already, perhaps from another copy of the folder
  */
-public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole) {
-    public static final OldHosts NONE = new OldHosts(List.of(), true);
+public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole, boolean isOver) {
+    public static final OldHosts NONE = new OldHosts(List.of(), true, false);
 
     /**
      * Asks the hosts, and fails unless they all answer and have the roster that was migrated.
@@ -44,7 +45,7 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole) {
         List<WeeklyPrekey> prekeys =
                 stored.stream().flatMap(it -> it.prekeys().stream()).toList();
         if (answers.values().stream().filter(OldDirectory.Answer::hasRoster).count() > 1)
-            return new OldHosts(prekeys, false);
+            return new OldHosts(prekeys, false, true);
 
         OldDirectory newest = stored.stream()
                 .max(Comparator.<OldDirectory>comparingInt(
@@ -62,12 +63,12 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole) {
                             + " hosts did not answer, or are still importing their mail, so nothing was published.",
                     "Upgrade and start every host. If one is gone for good, run `hollowmere newsroom replace-host`, and start the new one.");
         }
-        if (newest == null) return new OldHosts(prekeys, false);
+        if (newest == null) return new OldHosts(prekeys, false, false);
         long lacking = newest.roster().hosts().stream()
                 .filter(host -> !answers.containsKey(host)
                         || requireNonNull(answers.get(host)).stored().isEmpty())
                 .count();
-        return new OldHosts(prekeys, lacking <= 1);
+        return new OldHosts(prekeys, lacking <= 1, false);
     }
 
     private static Problem differs(OldDirectory theirs, Path saveAs) {

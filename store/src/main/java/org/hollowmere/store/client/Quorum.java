@@ -77,6 +77,11 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
                 .findFirst();
     }
 
+    /** Whether that host serves, and has copied all files too. */
+    public boolean hasCaughtUp(Address host) {
+        return serves(host) && standing(host).hasAllChunks();
+    }
+
     /** Without the hosts for which {@code failure} has a reason. */
     public Quorum without(Function<Address, Optional<Refusal>> failure) {
         var kept = new LinkedHashMap<>(standings);
@@ -102,8 +107,8 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
                 .toList();
     }
 
-    private boolean serves(Address host) {
-        return standing(host).state() == Standing.State.SERVING;
+    public boolean serves(Address host) {
+        return standings.containsKey(host) && standing(host).state() == Standing.State.SERVING;
     }
 
     private boolean match(Address a, Address b) {

@@ -14,7 +14,7 @@ import org.hollowmere.store.wire.Suite;
  * A host's key file. With it, a host whose disk is empty can find the others and catch up.
  *
  * @param purpose what the group stores, such as "mail", so that a key is not run under another's policy
- * @param view with every seating that was known when the key was made
+ * @param view with its own seating, and those that were known to be in force when the key was made
  */
 public record SeatKey(String purpose, Seed seed, View view) {
     public static final String PREFIX = "hollowmere:seat-secret:";
@@ -28,26 +28,10 @@ public record SeatKey(String purpose, Seed seed, View view) {
         var seatings = new ArrayList<Seating>();
         for (int seat = 0; seat < hosts; seat++) {
             seeds.add(Seed.generate(Platform.current().random()));
-            seatings.add(Seating.sign(root, seat, seat + 1, seeds.getLast().address(Suite.crypto()), List.of()));
+            seatings.add(Seating.sign(root, seat, 0, seat + 1, seeds.getLast().address(Suite.crypto()), List.of()));
         }
         View view = View.of(GroupId.of(root), seatings);
         return seeds.stream().map(seed -> new SeatKey(purpose, seed, view)).toList();
-    }
-
-    /**
-     * The key of a new host for a seat, numbered above all that {@code known} has. It takes the seat when it starts.
-     *
-     * @param drain whether the seat's present holder is copied from. Not if it may have been seized.
-     */
-    public static SeatKey replacing(String purpose, Seed root, View known, int seat, boolean drain) {
-        var seed = Seed.generate(Platform.current().random());
-        int number = known.seatings().stream().mapToInt(Seating::number).max().orElse(0) + 1;
-        List<Address> formers = known.seatings().stream()
-                .filter(it -> drain && it.seat() == seat)
-                .map(Seating::host)
-                .toList();
-        Seating seating = Seating.sign(root, seat, number, seed.address(Suite.crypto()), formers);
-        return new SeatKey(purpose, seed, known.with(List.of(Run.awaited(seating))));
     }
 
     public static SeatKey parse(String text) throws Malformed {

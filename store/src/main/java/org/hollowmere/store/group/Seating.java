@@ -11,31 +11,35 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The root key's word that a host holds a seat. For each seat the highest number wins.
+ * The root key's word that a host holds a seat. For each seat the highest rank wins.
  *
+ * @param rank when it was signed, but above the seat's known ranks. It is 0 for a group's first hosts, and in version 1.
+ * @param number by which people know the host. Two copies of a folder may give the same one to different hosts.
  * @param formers hosts without a seat that are copied from while they answer. Never name one that may have been seized.
  */
-public record Seating(int seat, int number, Address host, List<Address> formers, byte[] signature) {
+public record Seating(int seat, long rank, int number, Address host, List<Address> formers, byte[] signature) {
     public static final int SEATS = 3;
     public static final int MAX_FORMERS = 4;
 
-    /** Two copies of the root key may have given the same number to different hosts. */
-    public static final Comparator<Seating> ORDER = Comparator.comparingInt(Seating::number)
+    public static final Comparator<Seating> ORDER = Comparator.comparingLong(Seating::rank)
+            .thenComparingInt(Seating::number)
             .thenComparing(Seating::host)
             .thenComparing((a, b) ->
                     a.seat == b.seat && a.formers.equals(b.formers) ? 0 : Arrays.compare(a.terms(), b.terms()));
 
-    private static final int VERSION = 1;
+    private static final int UNRANKED = 1;
+    private static final int RANKED = 2;
     private static final String LABEL = "store seating";
 
     /** Seats are numbered from 0. */
-    public static Seating sign(Seed root, int seat, int number, Address host, List<Address> formers) {
-        if (seat < 0 || seat >= SEATS || number < 0 || formers.size() > MAX_FORMERS)
+    public static Seating sign(Seed root, int seat, long rank, int number, Address host, List<Address> formers) {
+        if (seat < 0 || seat >= SEATS || rank < 0 || number < 0 || formers.size() > MAX_FORMERS)
             throw new IllegalArgumentException("a seating's field is out of range");
-        byte[] terms = new Seating(seat, number, host, formers, new byte[0]).terms();
-        return new Seating(seat, number, host, List.copyOf(formers), Suite.sign(root, LABEL, terms));
+        byte[] terms = new Seating(seat, rank, number, host, formers, new byte[0]).terms();
+        return new Seating(seat, rank, number, host, List.copyOf(formers), Suite.sign(root, LABEL, terms));
     }
 
     public static Seating read(WireReader in, GroupId group) throws Malformed {
@@ -44,14 +48,30 @@ public record Seating(int seat, int number, Address host, List<Address> formers,
         return seating;
     }
 
+    /** A list, with at most one for each seat. */
+    public static List<Seating> readAll(WireReader in, GroupId group) throws Malformed {
+        return Encoding.list(in, SEATS, _ -> read(in, group));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Seating seating && ORDER.compare(this, seating) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return host.hashCode();
+    }
+
     public void write(WireWriter out) {
         out.bytes(terms()).bytes(signature);
     }
 
     static Seating readUnverified(WireReader in) throws Malformed {
-        Encoding.version(in, VERSION, VERSION);
+        int version = Encoding.version(in, UNRANKED, RANKED);
         var seating = new Seating(
                 in.u8(),
+                version == RANKED ? in.i64() : 0,
                 Encoding.number(in),
                 Encoding.address(in),
                 Encoding.list(in, MAX_FORMERS, Encoding::address),
@@ -65,7 +85,9 @@ public record Seating(int seat, int number, Address host, List<Address> formers,
     }
 
     byte[] terms() {
-        var out = new WireWriter().u8(VERSION).u8(seat).u32(number).bytes(host.reveal());
+        var out = new WireWriter().u8(rank == 0 ? UNRANKED : RANKED).u8(seat);
+        if (rank != 0) out.i64(rank);
+        out.u32(number).bytes(host.reveal());
         Encoding.writeIds(out, formers);
         return out.toBytes();
     }

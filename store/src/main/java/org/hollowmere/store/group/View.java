@@ -72,6 +72,10 @@ public record View(GroupId group, List<Run> runs) {
                 .toList();
     }
 
+    public boolean isVacant(int seat) {
+        return runs.stream().noneMatch(run -> run.seating().seat() == seat);
+    }
+
     public Optional<Run> runOf(Address host) {
         return runs.stream().filter(run -> run.host().equals(host)).findFirst();
     }

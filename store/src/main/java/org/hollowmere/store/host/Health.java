@@ -36,12 +36,12 @@ final class Health {
                 if (own.view().runs().size() < Seating.SEATS) warnings.add(HostStatus.Warning.VACANT_SEAT);
             }
             case OUSTED -> {
+                if (own.view().runOf(self).isPresent()) return EnumSet.of(HostStatus.Warning.TWIN);
+                // Only a host that the others copy from can learn that they have all that it holds.
+                if (!own.view().formers().contains(self)) return EnumSet.of(HostStatus.Warning.NOT_COPIED);
                 boolean drained = others.size() == own.view().runs().size()
                         && others.stream().allMatch(it -> it.state() == Standing.State.SERVING && it.hasAllChunks());
-                return EnumSet.of(
-                        own.view().runOf(self).isPresent()
-                                ? HostStatus.Warning.TWIN
-                                : drained ? HostStatus.Warning.DRAINED : HostStatus.Warning.REPLACED);
+                return EnumSet.of(drained ? HostStatus.Warning.DRAINED : HostStatus.Warning.REPLACED);
             }
         }
         if (seated.stream().anyMatch(Peer::isSilent)) warnings.add(HostStatus.Warning.SILENT_PEER);

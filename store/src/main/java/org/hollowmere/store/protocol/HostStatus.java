@@ -47,7 +47,9 @@ public record HostStatus(
         NEARLY_FULL("It is nearly full. Free some disk space, or raise its quota."),
         NO_ROOM_TO_COPY("It has no room for what the other hosts hold. Free some disk space, or raise its quota."),
         CLOCKS_DIFFER(
-                "This machine's date differs from the network's. Nothing expires until both say so. Set the clock.");
+                "This machine's date differs from the network's. Nothing expires until both say so. Set the clock."),
+        NOT_COPIED(
+                "It has been replaced, and the other hosts do not copy from it. Keep its disk until you know that they lack no mail.");
 
         private final String text;
 

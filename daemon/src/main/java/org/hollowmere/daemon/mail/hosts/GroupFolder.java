@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail.hosts;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -16,12 +19,17 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.mail.drop.DropFormat;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
+import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Introductions;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.group.KeyFiles;
+import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.host.HostedStore;
@@ -37,18 +45,26 @@ import org.hollowmere.store.rpc.RpcTransport;
 public final class GroupFolder {
     public record Tenant(String name, long quotaBytes, Tag account, List<Tag> dropAccounts, boolean isRevoked) {}
 
+    @FunctionalInterface
+    private interface Update {
+        Seats apply(Seats known) throws IOException, Problem;
+    }
+
+    /** Where bac96f4a kept the key of its last newcomer. */
+    private static final String AWAITED = "awaited";
+
     private static final String TOKEN_SUFFIX = ".token";
     private static final String REVOKED_SUFFIX = ".revoked";
     private static final String CHECK_DISK = "Check that the folder belongs to you, and that its disk has free space.";
 
     private final Path folder;
     private final Seed root;
-    private View view;
+    private Seats seats;
 
-    private GroupFolder(Path folder, Seed root, View view) {
+    private GroupFolder(Path folder, Seed root, Seats seats) {
         this.folder = folder;
         this.root = root;
-        this.view = view;
+        this.seats = seats;
     }
 
     public static boolean exists(Path folder) {
@@ -59,7 +75,7 @@ public final class GroupFolder {
     public static GroupFolder create(Path folder) throws Problem {
         Seed root = Seed.generate(Platform.current().random());
         List<SeatKey> keys = SeatKey.found(MailPolicy.PURPOSE, root, Seating.SEATS);
-        var group = new GroupFolder(folder, root, keys.getFirst().view());
+        var group = new GroupFolder(folder, root, Seats.of(keys.getFirst().view()));
         try {
             if (Files.exists(group.foundedMark()))
                 throw new Problem(
@@ -82,7 +98,9 @@ public final class GroupFolder {
         try {
             var in = new WireReader(FileFormat.MAIL_GROUP.unwrap(Files.readAllBytes(groupFile(folder))));
             var root = new Seed(in.bytes(Seed.SIZE));
-            return new GroupFolder(folder, root, in.end(View.read(in, View.empty(GroupId.of(root)))));
+            View held = View.read(in, View.empty(GroupId.of(root)));
+            Seats seats = in.remaining() > 0 ? in.end(Seats.read(in, held.group())) : ofEarlierFolder(folder, held);
+            return new GroupFolder(folder, root, seats);
         } catch (IOException e) {
             throw Problem.cannot("read " + groupFile(folder), e, CHECK_DISK);
         } catch (Malformed e) {
@@ -91,7 +109,22 @@ public final class GroupFolder {
     }
 
     public List<Seating> seatings() {
-        return view.seatings();
+        return seats.held().seatings();
+    }
+
+    public Seats seats() {
+        return seats;
+    }
+
+    /** Another copy of the folder may have given the same number to another host. */
+    public boolean hasOtherKeyNumberedAs(Seating host) {
+        try {
+            return !HostedStore.readKey(keyFile(host), MailPolicy.PURPOSE)
+                    .address()
+                    .equals(host.host());
+        } catch (Problem _) {
+            return false; // Keys need not stay in the folder.
+        }
     }
 
     /** The key file of the seat's present holder, counting seats from 0. */
@@ -120,7 +153,7 @@ public final class GroupFolder {
                     "Choose another name. Its token opens the same mailboxes.");
         Path file = tokenFile(name, TOKEN_SUFFIX);
         try {
-            write(file, Token.issue(root, view, name, quotaBytes).revealText());
+            write(file, Token.issue(root, seats.held(), name, quotaBytes).revealText());
             return file;
         } catch (IOException e) {
             throw Problem.cannot("write " + file, e, CHECK_DISK);
@@ -178,75 +211,81 @@ public final class GroupFolder {
      * nobody is told before the new one starts, unless the old one is {@code seized}.
      */
     public Path replace(int seat, boolean seized) throws Problem {
-        try {
-            Optional<SeatKey> awaited = awaited();
-            View known = awaited.map(key -> view.merge(key.view())).orElse(view);
-            if (!seized
-                    && awaited.isPresent()
-                    && known.runOf(awaited.get().address())
-                            .filter(run -> run.seating().seat() != seat)
-                            .isPresent()) {
+        update(known -> {
+            Seating other = known.newcomerBeside(seat).orElse(null);
+            if (other != null && !seized) {
                 throw new Problem(
-                        "The last new host is not known to serve yet, and replacing two at once would close the group.",
-                        "Start it, and run `hollowmere mail-hosts status` until all three serve.");
+                        "The new host of seat %d (host-%d.key) is not known to serve yet, and replacing two at once would close the group."
+                                .formatted(other.seat() + 1, other.number()),
+                        "Start it, and run `hollowmere mail-hosts status` until it serves. If it is never to be started, run `hollowmere mail-hosts replace %d --cancel`."
+                                .formatted(other.seat() + 1));
             }
-            SeatKey key = SeatKey.replacing(MailPolicy.PURPOSE, root, known, seat, !seized);
-            Path file = keyFile(key.view().seatings().get(seat));
-            write(awaitedFile(), key.revealText());
-            if (seized) learn(key.view());
-            write(file, key.revealText());
-            return file;
-        } catch (IOException e) {
-            throw Problem.cannot("write to " + folder, e, CHECK_DISK);
-        }
+            Seats.Change change =
+                    known.numberedAbove(KeyFiles.lastNumberIn(folder)).replace(MailPolicy.PURPOSE, root, seat, seized);
+            write(keyFile(change.seating()), change.key().revealText());
+            return change.seats();
+        });
+        return KeyFiles.of(folder, seats.lastNumber());
     }
 
-    /** All three serve, so a new host that is among them has caught up. */
-    public void onAllServing() throws Problem {
-        try {
-            if (awaited().filter(key -> view.runOf(key.address()).isPresent()).isPresent())
-                PrivateFiles.delete(awaitedFile());
-        } catch (IOException e) {
-            throw Problem.cannot("write to " + folder, e, CHECK_DISK);
-        }
+    /** Forgets the key that was made for a seat and never started. Returns its file, which is deleted. */
+    public Path cancelReplacement(int seat) throws Problem {
+        Seating unused = seats.unused(seat)
+                .orElseThrow(
+                        () -> new Problem(
+                                "No unused key waits for seat " + (seat + 1) + ".",
+                                "Nothing was changed. A host that has started, or that succeeds a seized one, can only be replaced."));
+        update(known -> {
+            if (!known.unused(seat).equals(Optional.of(unused))) throw busy();
+            if (Files.exists(keyFile(unused)) && !hasOtherKeyNumberedAs(unused)) PrivateFiles.delete(keyFile(unused));
+            return known.without(unused::equals);
+        });
+        return keyFile(unused);
     }
 
     /** Keeps the seatings that the hosts know, which another copy of the folder may have signed. */
-    public void learn(View other) throws Problem {
-        View merged = View.of(view.group(), view.merge(other).seatings());
-        if (merged.equals(view)) return;
-        view = merged;
-        try {
+    public void learn(View shown, Predicate<Address> hasCaughtUp) throws Problem {
+        if (!seats.learn(shown, hasCaughtUp).equals(seats)) update(known -> known.learn(shown, hasCaughtUp));
+    }
+
+    /** Its first request ousts any host that was replaced as seized. */
+    public Operator operator(RpcTransport network) throws IOException {
+        var hosts = new GroupClient(network, new MailFormat(seats.held().group()), seats.held(), List.of());
+        Introductions.make(hosts, seats);
+        return new Operator(hosts, Warrant.sign(root, Days.of(network.now()) + 2));
+    }
+
+    /** It reads the folder anew under a lock, since a monitor's {@code status} must not write over a replacement. */
+    private void update(Update update) throws Problem {
+        try (Closeable _ = LockFile.tryLock(folder.resolve("lock")).orElseThrow(this::busy)) {
+            seats = update.apply(open(folder).seats);
             PrivateFiles.replace(groupFile(folder), toBytes());
+            if (Files.exists(folder.resolve(AWAITED))) PrivateFiles.delete(folder.resolve(AWAITED));
         } catch (IOException e) {
-            throw Problem.cannot("write " + groupFile(folder), e, CHECK_DISK);
+            throw Problem.cannot("write to " + folder, e, CHECK_DISK);
         }
     }
 
-    public Operator operator(RpcTransport network) throws IOException {
-        var hosts = new GroupClient(network, new MailFormat(view.group()), view, List.of());
-        return new Operator(hosts, Warrant.sign(root, Days.of(network.now()) + 2));
+    private Problem busy() {
+        return new Problem("Another command is changing " + folder + ".", "Run this one again.");
     }
 
     private byte[] toBytes() {
         var out = new WireWriter().bytes(root.reveal());
-        view.write(out);
+        seats.held().write(out);
+        seats.write(out);
         return FileFormat.MAIL_GROUP.wrap(out.toBytes());
     }
 
-    private Optional<SeatKey> awaited() throws Problem {
-        return Files.exists(awaitedFile())
-                ? Optional.of(HostedStore.readKey(awaitedFile(), MailPolicy.PURPOSE))
-                : Optional.empty();
-    }
-
-    /** The key of the newest host, until that is known to serve. */
-    private Path awaitedFile() {
-        return folder.resolve("awaited");
+    private static Seats ofEarlierFolder(Path folder, View held) throws Problem {
+        if (Files.notExists(folder.resolve(AWAITED))) return Seats.of(held);
+        SeatKey key = HostedStore.readKey(folder.resolve(AWAITED), MailPolicy.PURPOSE);
+        return new Seats(
+                held, key.view().runOf(key.address()).map(Run::seating).stream().toList(), 0);
     }
 
     private Path keyFile(Seating seating) {
-        return folder.resolve("host-" + seating.number() + ".key");
+        return KeyFiles.of(folder, seating.number());
     }
 
     private Path tokenFile(String name, String suffix) {
