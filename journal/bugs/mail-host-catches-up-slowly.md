@@ -1,6 +1,6 @@
 # A busy mail host that is short of CPU takes minutes to catch up
 
-    Findings: new
+    Findings: K14, K73
     Status: fixed
     Test: CatchingUpTest, verify/harness/run drops five
 
@@ -28,7 +28,7 @@ At 635b8825, with seed 83001, empty hosts took 109 to 157 s in `two`, and one wi
 
 ## Fixed
 
-[The decision](../decisions/catching-up-under-load.md) has the causes, of which the second guess above had only the moving end right. With the cure, `five` kept every rule with seed 91001, under 33,597 messages.
+[The decision](../decisions/catching-up-under-load.md) has the causes. With the cure, `five` kept every rule with seed 91001, under 33,597 messages.
 
 | the host's disk | it served after, s |
 | --- | --- |

@@ -8,12 +8,13 @@
 2. **Both donors gave everything.** Each copier worked out what was lacking once for a page of 8,192 records.
 3. **Nothing was on its way while records were checked,** and a copier checked them on one thread.
 
-**A wrong guess:** that acks kept `follow` from ending. It goes on only if a listed record is *absent*, and an acknowledged one has a tombstone.
+4. **A moving end.** `follow` went on for as long as any listed record was absent when it was fetched. An acknowledged letter has a tombstone, so acks alone do not do that. But floors erase tombstones, and with enough mailboxes some floor always has.
 
 ## What was built
 
 - **What a donor takes while it serves in the host's view is not waited for.** Its receipts name the new run, so the old run cannot have been the other signer. The host is then like any serving host that has missed a write.
   Versions above 0 are still fetched, since a floor or a tombstone may have taken the place of an older record between two ranges.
+- **After an absent record, the log is read to its end once more, and only once.** The floor that erased it is there, and nothing erases a floor. What is absent the second time was written after the first end.
 - **The two copiers take a page from opposite ends,** and look again at what is lacking before each request.
 - Four requests stay on their way while records are checked, on all cores. A request names twice as many records as the last answer had. It named up to 1,024, which is 32 kB, to get one long letter.
 - A copier's pause ends as soon as a round waits for it.

@@ -73,9 +73,10 @@
 bool has[MACHINES], donor[MACHINES];
 byte view[3 * MACHINES];
 
-/* The memories. A host has heard, in its present view and round, from the seats in a mask. */
+/* The memories. A host has heard, in its present view and round, from the seats in a mask. Those in
+ * another mask served in its first round, and the last round copies nothing new from them. */
 byte machines = 3, starts, late;
-byte seat[MACHINES], own[MACHINES], heard[MACHINES], timesUsed;
+byte seat[MACHINES], own[MACHINES], heard[MACHINES], served[MACHINES], timesUsed;
 bool lastRound[MACHINES], caughtUp[MACHINES], unsure[MACHINES], broken[MACHINES];
 
 /* A donor's reply, on its way to a host that is catching up. */
@@ -103,7 +104,7 @@ inline forget(m) {
 
 inline learn(m, s, r) {
     if
-    :: r > VIEW(m, s) -> VIEW(m, s) = r; lastRound[m] = false; heard[m] = 0; unsure[m] = false
+    :: r > VIEW(m, s) -> VIEW(m, s) = r; lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false
     :: else
     fi
 }
@@ -140,7 +141,7 @@ inline start(m, key) {
     has[m] = false;
 #endif
     learn(m, seat[m], own[m]);
-    lastRound[m] = false; heard[m] = 0; unsure[m] = false; broken[m] = false;
+    lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false; broken[m] = false;
     forget(m);
 #ifdef TRUST_DISK
     caughtUp[m] = donor[m];
@@ -192,12 +193,13 @@ inline ask(m, d) {
 
 inline copy(m) {
     n = heard[m];
+    has[m] = has[m] || replyHas[m] && !(served[m] & (1 << replyFrom[m]));
     learn(m, 0, REPLY(m, 0)); learn(m, 1, REPLY(m, 1)); learn(m, 2, REPLY(m, 2));
     KEEP_HEARD(m);
-    has[m] = has[m] || replyHas[m];
     if
     :: replyCounts[m] && AGREES(m) ->
         heard[m] = heard[m] | (1 << replyFrom[m]);
+        served[m] = served[m] & ~(1 << replyFrom[m]) | (replyServes[m] && !lastRound[m]) << replyFrom[m];
         unsure[m] = unsure[m] || !replyServes[m] || replyBroken[m]
     :: else
     fi;
@@ -213,7 +215,7 @@ inline copy(m) {
 #ifndef NO_BREAK
         broken[m] = unsure[m] && offered; /* A break from before the record says nothing of it. */
 #endif
-        caughtUp[m] = true; donor[m] = true; lastRound[m] = false; heard[m] = 0; unsure[m] = false;
+        caughtUp[m] = true; donor[m] = true; lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false;
         old[m] = false; blank[m] = false
     :: else
     fi

@@ -49,7 +49,7 @@ class Group:
         """A group is promised to outlive the loss of one disk at a time, so the next fault waits for this."""
         since = now()
         while any([(await ask(host, "status")).mail_host != "serving" for host in self.hosts]):
-            if now() > since + 2 * RECOVER_S:
+            if now() > since + RECOVER_S:
                 break
             await sleep(0.5)
         note("recovered", since=since)

@@ -7,14 +7,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
@@ -26,6 +26,7 @@ import org.hollowmere.store.disk.Reads;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.disk.Writer;
 import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
@@ -57,6 +58,14 @@ final class Copier implements AutoCloseable {
     /** Requests for records that wait at once. */
     private static final int WINDOW = 4;
 
+    /** A request names twice as many records as the last answer had, and at least so many. */
+    private static final int LEAST_ASKED = 64;
+
+    /** Fewer records than this are not worth another thread's start. */
+    private static final int CHECKED_PER_THREAD = 16;
+
+    private record Asked(HostChannel.Call call, List<Listed> lines) {}
+
     /** What a copier works with. */
     record Parts(RpcTransport network, Seat seat, Shelf shelf, Writer writer, Bulk bulk, Policy policy, long quota) {}
 
@@ -68,12 +77,20 @@ final class Copier implements AutoCloseable {
     private final Reads reads;
     private final ChunkCopier chunks;
     private final Signal due = Signal.raised();
+    private final Signal awaited = new Signal();
     private final AtomicBoolean hasNews = new AtomicBoolean(true);
     private Place copied = Place.START;
+
+    /** Up to here it has at least the records that may have replaced another. */
+    private Place skimmed = Place.START;
+
+    /** The view in which the peer served, if it did, when it had only what has been copied. */
+    private Optional<View> servedIn = Optional.empty();
+
     private long comparedAt;
 
     /** Whether an overdue record was left, because the peer had yet to serve. */
-    private boolean hasLeftOverdue;
+    private volatile boolean hasLeftOverdue;
 
     private volatile boolean closed;
 
@@ -91,6 +108,11 @@ final class Copier implements AutoCloseable {
 
     void wake() {
         due.raise();
+    }
+
+    void onAwaited() {
+        awaited.raise();
+        wake();
     }
 
     void onOwnChange() {
@@ -124,9 +146,8 @@ final class Copier implements AutoCloseable {
             for (Duration wait = Duration.ZERO; !closed; ) {
                 due.await(wait);
                 try {
-                    boolean isAwaited = copy();
-                    // Under load, a pause lets the clients' own copies arrive first.
-                    if (!isAwaited) Platform.current().sleep(timeouts.retry().dividedBy(2));
+                    copy();
+                    rest();
                     wait = host.seat.awaits(address)
                             ? timeouts.retry()
                             : timeouts.response().dividedBy(2);
@@ -148,11 +169,16 @@ final class Copier implements AutoCloseable {
         }
     }
 
-    /** Says whether catching up was waiting for it. */
-    private boolean copy() throws IOException {
+    /** Under load, a pause lets the clients' own copies arrive first. A round of catching up ends it. */
+    private void rest() throws InterruptedException {
+        Duration pause = timeouts.retry().dividedBy(2);
+        while (!host.seat.awaits(address) && awaited.await(pause)) {}
+    }
+
+    private void copy() throws IOException {
         if (run.isEmpty()) {
             var _ = peer.ask(new Request.Hello(false), Response.Done.class);
-            return false;
+            return;
         }
         Seat.Round round = host.seat.round();
         boolean isAwaited = host.seat.awaits(address);
@@ -168,10 +194,9 @@ final class Copier implements AutoCloseable {
         peer.onCopiedAll();
 
         chunks.wake();
-        if (!isAwaited) return false;
+        if (!isAwaited) return;
         Set<RecordId> gone = round.isLast ? findGone(standing) : Set.of();
         host.seat.onCopied(run.get(), round, address, standing, gone, host.network.now());
-        return true;
     }
 
     /** This disk's overdue records that the peer has let go. The peer judges by its own clocks, which may be past midnight. */
@@ -195,6 +220,7 @@ final class Copier implements AutoCloseable {
     /** What the peer stores meanwhile comes later in its log. So each range is compared once, however busy it is. */
     private void compare() throws IOException {
         Place began = null;
+        Optional<View> beganIn = Optional.empty();
         for (Range.Key at = Range.Key.FIRST; Range.Key.LAST.isAfter(at); ) {
             var ranges = new ArrayList<Range>();
             for (;
@@ -202,97 +228,146 @@ final class Copier implements AutoCloseable {
                     at = ranges.getLast().upTo()) ranges.add(reads.rangeAfter(at));
             Response.Differences differences = peer.ask(new Request.Compare(ranges), Response.Differences.class);
             if (differences.each().size() != ranges.size()) throw new IOException("its answer is for other ranges");
-            if (began == null) began = differences.end();
+            if (began == null) {
+                began = differences.end();
+                beganIn = peer.servesIn();
+            }
             for (int i = 0; i < ranges.size(); i++) {
                 if (differences.each().get(i)) copyRange(ranges.get(i));
             }
         }
-        copied = requireNonNull(began);
+        copied = skimmed = requireNonNull(began);
+        servedIn = beganIn;
         comparedAt = Platform.current().nanoTime();
     }
 
+    /** Two donors' copiers begin a page at opposite ends. So each fetches about half, and neither waits for the other. */
     private void copyRange(Range range) throws IOException {
+        boolean isLastDonor = host.seat.view().hosts().reversed().stream()
+                .filter(it -> !it.equals(host.network.address()))
+                .limit(1)
+                .anyMatch(address::equals);
         for (Optional<Range.Key> at = Optional.of(range.after()); at.isPresent(); ) {
             Response.RangeListing page =
                     peer.ask(new Request.ListRange(at.get(), range.upTo()), Response.RangeListing.class);
-            var _ = fetch(page.lines());
+            List<Listed> lacking = reads.lacking(page.lines());
+            var _ = fetch(new ArrayDeque<>(isLastDonor ? lacking.reversed() : lacking), () -> false);
             at = page.next();
         }
     }
 
-    /** Reads the log to its end, and returns what the peer said of itself there. */
+    /**
+     * Reads the log to its end, and returns what the peer said of itself there. What a peer takes while it serves in this
+     * host's view, no earlier run of this seat can have confirmed. So catching up leaves that for later, unless it may have
+     * replaced something, and ends however fast mail arrives.
+     *
+     * <p>If a floor has erased a record since it was listed, that floor is later in the log. Nothing erases a floor, so reading
+     * to the end once more is enough.
+     */
     private Standing follow() throws IOException {
+        Standing atEnd = null;
+        boolean hadAll = true;
         while (true) {
-            Response.Listing page =
-                    peer.ask(new Request.ListLog(new byte[0], Selection.EVERYTHING, copied), Response.Listing.class);
+            boolean skims = maySkim();
+            Response.Listing page = peer.ask(
+                    new Request.ListLog(new byte[0], Selection.EVERYTHING, skims ? skimmed : copied),
+                    Response.Listing.class);
             Standing standing = peer.standing().orElseThrow();
             if (page.next().log() != copied.log()) {
                 copied = Place.START;
                 throw new IOException("it has opened its disk anew");
             }
-            boolean hadAll = fetch(page.lines());
+            var wanted = new ArrayDeque<>(reads.lacking(page.lines()));
+            if (skims) wanted.removeIf(line -> line.version() == 0);
+            hadAll &= fetch(wanted, () -> !skims && maySkim());
+            if (!wanted.isEmpty()) continue;
             // A listing is good only for the disk that then gave the records, so an answer from another asks for it
             // again.
             if (!peer.isSameRunAs(standing)) throw new IOException("it has restarted");
-            copied = page.next();
-            if (!page.more() && hadAll) return standing;
+            skimmed = page.next();
+            if (!skims) copied = skimmed;
+            if (page.more()) continue;
+            if (atEnd != null) return atEnd;
+            atEnd = standing;
+            if (!skims) servedIn = Optional.of(standing.view()).filter(_ -> standing.state() == Standing.State.SERVING);
+            if (hadAll) return atEnd;
         }
     }
 
-    /** False if the peer has erased one of them since. If a floor did that, it is later in the log. */
-    private boolean fetch(List<Listed> lines) throws IOException {
+    /** While it waits for the other donor, which may be down for long, it copies everything. */
+    private boolean maySkim() {
+        return host.seat.awaits(address) && servedIn.equals(Optional.of(host.seat.view()));
+    }
+
+    /**
+     * Empties {@code wanted}, unless it must give way first. False if the peer has erased one of them since. If a floor did
+     * that, it is later in the log.
+     */
+    private boolean fetch(Deque<Listed> wanted, BooleanSupplier givesWay) throws IOException {
         boolean hadAll = true;
-        var wanted =
-                new ArrayDeque<>(reads.lacking(lines).stream().map(Listed::id).toList());
-        int perRequest = Math.min(Entry.MAX_BATCH, Math.ceilDiv(wanted.size(), WINDOW));
-        while (!wanted.isEmpty()) {
-            var asked = new LinkedHashMap<HostChannel.Call, List<RecordId>>();
-            while (!wanted.isEmpty() && asked.size() < WINDOW) {
-                List<RecordId> ids = Stream.generate(wanted::remove)
-                        .limit(Math.min(perRequest, wanted.size()))
-                        .toList();
-                asked.put(peer.send(new Request.Get(ids)), ids);
-            }
+        var asked = new ArrayDeque<Asked>();
+        ask(wanted, Math.ceilDiv(wanted.size(), WINDOW), asked);
+        while (!asked.isEmpty()) {
             var records = new ArrayList<byte[]>();
             boolean peerServes = true;
-            for (Map.Entry<HostChannel.Call, List<RecordId>> each : asked.entrySet()) {
-                List<byte[]> given =
-                        peer.await(each.getKey(), Response.Records.class).each();
-                List<RecordId> ids = each.getValue();
-                if (given.isEmpty() || given.size() > ids.size())
+            List<byte[]> given;
+            do {
+                Asked next = asked.remove();
+                given = peer.await(next.call, Response.Records.class).each();
+                if (given.isEmpty() || given.size() > next.lines.size())
                     throw new IOException("its answer is for other records");
                 records.addAll(given);
-                peerServes &= peer.standing().orElseThrow().state() == Standing.State.SERVING;
-                wanted.addAll(ids.subList(given.size(), ids.size()));
-            }
+                peerServes &= peer.servesIn().isPresent();
+                next.lines.subList(given.size(), next.lines.size()).reversed().forEach(wanted::addFirst);
+            } while (!asked.isEmpty()
+                    && (wanted.isEmpty() || asked.element().call.done().isDone()));
+            if (!givesWay.getAsBoolean()) ask(wanted, Math.max(LEAST_ASKED, 2 * given.size()), asked);
             hadAll &= !records.removeIf(bytes -> bytes.length == 0);
             store(records, peerServes);
         }
         return hadAll;
     }
 
+    /** Fills the window with requests for those that have not come from elsewhere meanwhile. */
+    private void ask(Deque<Listed> wanted, int perRequest, Deque<Asked> asked) throws IOException {
+        while (!wanted.isEmpty() && asked.size() < WINDOW) {
+            List<Listed> lines = reads.lacking(Stream.generate(wanted::remove)
+                    .limit(Math.min(Math.min(perRequest, Entry.MAX_BATCH), wanted.size()))
+                    .toList());
+            if (!lines.isEmpty())
+                asked.add(new Asked(
+                        peer.send(new Request.Get(lines.stream().map(Listed::id).toList())), lines));
+        }
+    }
+
     private void store(List<byte[]> records, boolean peerServes) throws IOException {
-        var offers = new ArrayList<Writer.Offer>();
         Today today = host.network.today();
         Overdue doubted =
                 peerServes || !host.seat.knowsWhatIsGone() ? Overdue.NONE : Overdue.by(today.earliest(), host.policy);
-        for (byte[] bytes : records) {
-            try {
-                Entry entry = host.policy.verify(bytes);
-                if (doubted.includes(entry)) {
-                    hasLeftOverdue = true;
-                    continue;
-                }
-                // While catching up, the policy may lack the records by which it decides.
-                if (today.hasExpired(entry.expires())
-                        && !host.seat.awaits(address)
-                        && !host.shelf.read(holdings -> host.policy.keeps(entry, holdings, today))) continue;
-                host.policy.verifyCopy(entry);
-                offers.add(new Writer.Offer(entry, peer.admission(entry.isTombstone() ? 0 : entry.size())));
-            } catch (Malformed e) {
-                throw new IOException("it has given a record that does not verify", e);
-            }
-        }
+        List<Writer.Offer> offers =
+                Futures.mapOnAllCores(records, CHECKED_PER_THREAD, bytes -> verify(bytes, doubted, today)).stream()
+                        .flatMap(Optional::stream)
+                        .map(entry -> new Writer.Offer(entry, peer.admission(entry.isTombstone() ? 0 : entry.size())))
+                        .toList();
         peer.checkTaken(host.writer.store(offers));
+    }
+
+    /** On any thread. Empty if the record is sound, but is not to be stored. */
+    private Optional<Entry> verify(byte[] record, Overdue doubted, Today today) throws IOException {
+        try {
+            Entry entry = host.policy.verify(record);
+            if (doubted.includes(entry)) {
+                hasLeftOverdue = true;
+                return Optional.empty();
+            }
+            // While catching up, the policy may lack the records by which it decides.
+            if (today.hasExpired(entry.expires())
+                    && !host.seat.awaits(address)
+                    && !host.shelf.read(holdings -> host.policy.keeps(entry, holdings, today))) return Optional.empty();
+            host.policy.verifyCopy(entry);
+            return Optional.of(entry);
+        } catch (Malformed e) {
+            throw new IOException("it has given a record that does not verify", e);
+        }
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.disk.Policy;
+import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Request;
@@ -62,6 +63,11 @@ final class Peer implements AutoCloseable {
 
     Optional<Standing> standing() {
         return Optional.ofNullable(standing);
+    }
+
+    /** The view of its last answer, if it served then. */
+    Optional<View> servesIn() {
+        return standing().filter(it -> it.state() == Standing.State.SERVING).map(Standing::view);
     }
 
     boolean isSameRunAs(Standing earlier) {

@@ -128,7 +128,10 @@ final class Seat {
         return !caughtUp && run().isPresent() && view().runOf(donor).isPresent() && !round.heard.containsKey(donor);
     }
 
-    /** All that the donor had when it gave that standing has been copied, by a copying which began in that run and round. */
+    /**
+     * A copying that began in that run and round has ended. This disk has all that the donor had when it gave that standing,
+     * or else at some earlier time when it served in the same view.
+     */
     synchronized void onCopied(
             Run during, Round began, Address donor, Standing standing, Set<RecordId> goneThere, long now) {
         if (!during.equals(own) || began != round || !awaits(donor)) return;

@@ -279,7 +279,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
             Copier copier = copiers.get(pairing);
             if (copier == null)
                 copier = new Copier(parts, ours, peer, excess.computeIfAbsent(peer, _ -> new AtomicLong()));
-            else if (seat.awaits(peer)) copier.wake();
+            else if (seat.awaits(peer)) copier.onAwaited();
             next.put(pairing, copier);
         }
         excess.keySet().retainAll(peers);

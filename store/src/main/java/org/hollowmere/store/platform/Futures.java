@@ -3,13 +3,37 @@ package org.hollowmere.store.platform;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
 /** Waiting, with every way that it can end as an {@link IOException}. */
 public final class Futures {
+    @FunctionalInterface
+    public interface Mapper<T, R> {
+        R map(T item) throws IOException;
+    }
+
     private Futures() {}
+
+    /** The results are in the items' order. Each thread gets at least {@code perThread} of them, and the caller's is one. */
+    public static <T, R> List<R> mapOnAllCores(List<T> items, int perThread, Mapper<T, R> mapper) throws IOException {
+        int share = Math.max(
+                perThread, Math.ceilDiv(items.size(), Platform.current().cores()));
+        var parts = new ArrayList<CompletableFuture<List<R>>>();
+        for (int from = 0; from < items.size(); from += share) {
+            List<T> some = items.subList(from, Math.min(items.size(), from + share));
+            var part = new CompletableFuture<List<R>>();
+            parts.add(part);
+            if (from + share < items.size()) Platform.current().startComputing(() -> map(some, mapper, part));
+            else map(some, mapper, part);
+        }
+        var results = new ArrayList<R>();
+        for (CompletableFuture<List<R>> part : parts) results.addAll(await(part));
+        return results;
+    }
 
     public static <T> T await(CompletableFuture<T> future, Duration timeout) throws IOException {
         try {
@@ -64,6 +88,18 @@ public final class Futures {
 
     public static boolean hasPassed(Duration duration, long sinceNanoTime) {
         return since(sinceNanoTime).compareTo(duration) >= 0;
+    }
+
+    private static <T, R> void map(List<T> items, Mapper<T, R> mapper, CompletableFuture<List<R>> outcome) {
+        try {
+            var results = new ArrayList<R>();
+            for (T item : items) results.add(mapper.map(item));
+            outcome.complete(results);
+        } catch (IOException e) {
+            outcome.completeExceptionally(e);
+        } finally {
+            if (!outcome.isDone()) outcome.completeExceptionally(new IOException("a thread has failed"));
+        }
     }
 
     private static InterruptedIOException interrupted() {

@@ -19,13 +19,14 @@ public final class Signal {
         raised.complete(null);
     }
 
-    /** Returns once it is raised, or the time is up. The caller must then look at whatever it stands for. */
-    public void await(Duration timeout) throws InterruptedException {
+    /** True once it is raised, or false when the time is up. The caller must then look at whatever it stands for. */
+    public boolean await(Duration timeout) throws InterruptedException {
         try {
             Platform.current().get(raised, timeout);
             raised = new CompletableFuture<>();
+            return true;
         } catch (TimeoutException _) {
-            // Nothing has happened.
+            return false;
         } catch (ExecutionException e) {
             throw new IllegalStateException("a signal cannot fail", e);
         }

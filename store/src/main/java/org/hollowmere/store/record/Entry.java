@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param expires the day on which hosts erase it, or {@link #NEVER}. A tombstone must last as long as what it deletes.
  * @param size what its account is charged, without the chunks
  * @param floor for as long as this record is held, its box has no other with an id up to this one, nor their tombstones.
- *     Records that have floors are never erased by one. A higher version must not lower it.
+ *     Records that have floors are never erased by one. A higher version must not lower it, and version 0 must erase nothing.
  */
 public record Entry(
         RecordId id,
