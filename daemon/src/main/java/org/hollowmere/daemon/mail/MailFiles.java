@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.Placement.Unsuitable;
+import org.hollowmere.daemon.mail.box.Move;
 import org.hollowmere.daemon.mail.box.OneCopyStorage;
 import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
@@ -18,6 +19,7 @@ import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.daemon.mail.hosts.HostedStorage;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.mail.upgrade.OldMail;
+import org.hollowmere.daemon.mail.upgrade.OldMailSalvage;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
@@ -84,7 +86,7 @@ final class MailFiles {
         } catch (StorageFailure e) {
             Path file = directory.mailFile(plan.name());
             if (!plan.salvages() || !OneCopyStorage.offersSalvage(e)) throw e;
-            OneCopyStorage.salvage(file);
+            OldMailSalvage.salvage(file);
             return openOneCopy(plan.name());
         }
     }
@@ -129,6 +131,7 @@ final class MailFiles {
         directory.markMailbox(name, false);
         if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
         if (Files.exists(unpublishedMark(name))) PrivateFiles.delete(unpublishedMark(name));
+        Files.deleteIfExists(refusedToken(name));
         OneCopyStorage.delete(directory.mailFile(name));
     }
 
@@ -151,25 +154,49 @@ final class MailFiles {
     }
 
     /**
-     * With the token saved, the file is only ever copied again: nothing is read from it or added to it. So the hosts never
-     * have mail that has since been acknowledged here.
+     * While the token is saved, the file is only ever copied again: nothing is read from it or added to it. If the hosts refuse
+     * its mail, the mailbox has one copy again.
      */
     private void move(Plan plan, Token token, HostedStorage hosted) throws Problem, StorageFailure, IOException {
         String name = plan.name();
         try (Storage here = openOneCopy(name)) {
-            long needed = HostedStorage.roomNeededFor(here);
-            if (needed > token.quotaBytes()) {
-                throw new Problem(
-                        "The mailbox %s holds %d MiB, which is more than that token allows."
-                                .formatted(name, Math.ceilDiv(needed, 1 << 20)),
-                        "Read some of its mail first, or ask for a token with a larger quota.");
+            try {
+                if (Files.notExists(directory.hostsFile(name))) {
+                    hosted.probe();
+                    Move.check(here, hosted);
+                }
+                save(plan, token);
+                hosted.copyFrom(here);
+            } catch (StorageFailure e) {
+                if (!e.isRefusal()) throw e;
+                if (Files.exists(directory.hostsFile(name))) abandonMove(name, here);
+                throw new StorageFailure(
+                        e.kind(),
+                        "The hosts have refused the mail of the mailbox " + name
+                                + ", so it stays on this disk, with one copy.",
+                        String.valueOf(e.getMessage()));
             }
-            if (Files.notExists(directory.hostsFile(name))) hosted.probe();
-            save(plan, token);
-            hosted.copyFrom(here);
         }
         directory.markMailbox(name, false);
+        Files.deleteIfExists(refusedToken(name));
         OneCopyStorage.delete(directory.mailFile(name));
+    }
+
+    /** The token is kept under another name, since the file may be a backup, and the hosts have other mail. */
+    private void abandonMove(String name, Storage here) throws Problem, StorageFailure, IOException {
+        Move.abandon(here);
+        Path token = directory.hostsFile(name);
+        PrivateFiles.publish(token, refusedToken(name));
+        Files.deleteIfExists(unpublishedMark(name));
+        LoggerFactory.getLogger("mail")
+                .warn(
+                        "The mailbox {} has one copy, since its hosts have refused its mail. To move it, open it again with a token. Its last one is in {}",
+                        name,
+                        refusedToken(name));
+    }
+
+    private Path refusedToken(String name) throws Problem {
+        return directory.hostsFile(name).resolveSibling(name + ".refused-token");
     }
 
     private Token renewed(String name, Token given) throws Problem, Unsuitable {

@@ -123,11 +123,17 @@ public final class Mailbox implements Destination.Listener {
         // Only its published address shows it that another router has had the same keys.
         mayBeStale = !plan.publishes() || sleep.isEnabled() || wasAbsent();
         if (mayBeStale && sleep.isOnline()) lookAgain();
+        else if (!mayBeStale && store().storage().isRemote()) store().listAgain();
         lastTrouble = unavailable;
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
         cursor.begin();
         if (!sleep.isEnabled()) cursor.follow(loop);
         return cursor;
+    }
+
+    /** As {@link MailStore#isAmbiguous}. */
+    public boolean isAmbiguous(String label) {
+        return store().isAmbiguous(label);
     }
 
     /** For a rival, before it is refused. */

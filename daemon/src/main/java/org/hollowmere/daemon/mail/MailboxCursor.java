@@ -173,7 +173,7 @@ public final class MailboxCursor {
     private void show() {
         for (; !fetched.isEmpty(); fetched.remove()) {
             Shown next = fetched.element();
-            boolean again = next.number() <= shownBefore;
+            boolean again = next.mayBeKnown() || next.number() <= shownBefore;
             if (again && next.message().seq() <= acknowledged.getOrDefault(next.message().stream(), -1L)) continue;
             if (!reader.onStoredMessage(next.message(), again, () -> fetched.addFirst(next))) return;
             shownUpTo = Math.max(shownUpTo, next.number());

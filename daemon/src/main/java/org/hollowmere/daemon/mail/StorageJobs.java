@@ -6,7 +6,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.StorageFailure;
-import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +63,7 @@ final class StorageJobs {
     <T> void runNow(Job<T> job, Consumer<T> onDone, Consumer<StorageFailure> onFailure) {
         MailStore loaded = store;
         if (isStopped || loaded == null) {
-            var offline = new StorageFailure(Kind.UNAVAILABLE, "The mailbox is offline.", "Open it again.");
+            var offline = StorageFailure.offline();
             loop.defer(() -> onFailure.accept(offline));
             return;
         }

@@ -49,6 +49,7 @@ import org.hollowmere.daemon.mail.hosts.MailFormat;
 import org.hollowmere.daemon.mail.hosts.MailPolicy;
 import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.FakeGroup;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
@@ -77,6 +78,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 @Timeout(240)
 class HostedMailTest extends MailStories {
+    private static final String INCOMING = StreamLabels.of(1);
+
     private final Seed keys = Seed.generate(new SecureRandom());
     private final FakeTransports network = new FakeTransports();
     private final List<Token> newerTokens = new CopyOnWriteArrayList<>();
@@ -185,12 +188,12 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    void aReaderThatComesBackFetchesNothingAndTheMemoryIsGivenBack() throws Exception {
-        store(stored("a", 0, "of an earlier run"));
+    void aSecondListingFetchesNothingAndTheMemoryIsGivenBack() throws Exception {
+        store(stored(INCOMING, 0, "of an earlier run"));
         reopen();
         assertThat(texts()).hasSize(1);
-        store(stored("a", 1, "read"), stored("b", 0, "unread"));
-        readAndRemove("a", 1);
+        store(stored(INCOMING, 1, "read"), stored("b", 0, "unread"));
+        readAndRemove(INCOMING, 1);
         network.tap = (from, _, _) -> {
             if (from.equals(caller)) throw new IOException("cut");
         };
@@ -311,12 +314,12 @@ class HostedMailTest extends MailStories {
         try (var next = new MailStore(open())) {
             MailStore.Pass pass = next.newPass();
             while (!pass.read().isEmpty()) {}
-            assertThat(storeAt(MINUTE, stored("b", 0, "confirmed"))).containsExactly(SAFE);
+            assertThat(storeAt(MINUTE, stored(INCOMING, 0, "confirmed"))).containsExactly(SAFE);
             network.daysAhead = 1;
 
             next.closeOtherLogs();
 
-            assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly("b");
+            assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly(INCOMING);
         }
         reopen();
         assertThat(texts()).hasSize(5).endsWith("confirmed");
@@ -436,15 +439,104 @@ class HostedMailTest extends MailStories {
         store(stored("a", 0, "here"));
         assertThat(pass.read()).hasSize(1);
         try (var twin = new MailStore(open())) {
-            assertThat(twin.store(List.of(stored("b", 0, "there")), start - MINUTE / 2, _ -> {}))
+            assertThat(twin.store(List.of(stored(INCOMING, 0, "there")), start - MINUTE / 2, _ -> {}))
                     .containsExactly(SAFE);
         }
 
         store.storage().forgetWhatIsKnown();
         pass.lookAgain();
 
-        assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly("b");
+        assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly(INCOMING);
         assertThat(pass.read()).isEmpty();
+    }
+
+    @Test
+    void twoRoutersDoNotEachEraseTheOthersCopyOfAMessage() throws Exception {
+        try (var twin = new MailStore(open())) {
+            for (MailStore run : List.of(store, twin)) assertThat(run.warmUp()).isTrue();
+            for (MailStore run : List.of(store, twin))
+                assertThat(run.store(List.of(keyed(1, "precious")), start + MINUTE, _ -> {}))
+                        .containsExactly(SAFE);
+            for (MailStore run : List.of(store, twin)) {
+                run.lookAgain();
+                assertThat(Mail.texts(run)).containsExactly("precious");
+            }
+            for (MailStore run : List.of(store, twin)) run.remove(Map.of(), 0, start);
+        }
+        reopen();
+        assertThat(texts()).containsExactly("precious");
+
+        removeAll(0);
+        assertThat(store.storage().list(Storage.Section.PARCELS, Position.START).items())
+                .isEmpty();
+    }
+
+    @Test
+    void anAckSparesAnotherRoutersStreamWithTheSameLabel() throws Exception {
+        MailStore.Pass pass = store.newPass();
+        assertThat(store.readersLabels(9)).isEmpty();
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        storeAt(MINUTE, stored(1L, 0, "own"), stored(1L, 1, "own too"));
+        pass.lookAgain();
+        String other = pass.read().getFirst().message().stream();
+        assertThat(pass.read()).map(it -> it.message().label()).containsExactly(1L, 1L);
+
+        store.remove(Map.of("1", 1L), Long.MAX_VALUE, start);
+
+        reopen();
+        assertThat(texts()).containsExactly("for the other reader");
+        assertThat(other).matches(StreamLabels::isRouters);
+        store.remove(Map.of(other, 0L), 0, start);
+        assertThat(texts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"full", "revoked", "revoked meanwhile"})
+    void aMoveThatIsRefusedLeavesOneCopyThatCanMoveLater(String why, @TempDir Path here) throws Exception {
+        var directory = new DataDirectory(here);
+        var files = new MailFiles(directory, 4 * QUOTA);
+        String big = "x".repeat(QUOTA * 2 / 3);
+        try (var old = new MailStore(files.openOneCopy(files.plan("box", Placement.ONE_COPY)))) {
+            old.store(
+                    List.of(
+                            stored("a", 0, "read"),
+                            stored("b", 0, "read too"),
+                            stored("b", 1, "unread"),
+                            stored("c", 0, big),
+                            stored("c", 1, big),
+                            stored("c", 2, "last")),
+                    start,
+                    _ -> {});
+        }
+        quota = 2 * QUOTA;
+        reopen();
+        Token token = Token.issue(group.root, firstHosts, "tenant", quota);
+        if (why.equals("revoked meanwhile")) {
+            var longWrites = new AtomicLong();
+            network.tap = (from, _, request) -> {
+                if (from.equals(caller) && request.length > big.length()) longWrites.incrementAndGet();
+                if (from.equals(caller) && longWrites.get() > 0) throw new IOException("cut");
+            };
+            assertThatThrownBy(() -> moveWith(files, token)).hasMessageContaining("mail hosts");
+            cutOff(-1);
+        }
+        if (why.equals("full")) for (int seq = 0; seq < 2; seq++) store(stored("of another mailbox", seq, big));
+        else revoke();
+        awaitSameRecords();
+
+        assertThatThrownBy(() -> moveWith(files, token)).hasMessageContaining(why.equals("full") ? "quota" : "revoked");
+
+        MailFiles.Plan plan = files.plan("box", Placement.AS_BEFORE);
+        assertThat(plan.token()).isNull();
+        try (var old = new MailStore(files.openOneCopy(plan))) {
+            assertThat(Mail.texts(old)).hasSize(6);
+            old.remove(Map.of("a", 0L, "b", 0L, "c", 1L), 0, start);
+        }
+        try (var moved = new MailStore(moveWith(files, Token.issue(group.root, firstHosts, "another", quota)))) {
+            assertThat(Mail.texts(moved)).containsExactly("unread", "last");
+        }
     }
 
     @Test
@@ -819,9 +911,7 @@ class HostedMailTest extends MailStories {
 
     @Test
     void aRevokedTokenCannotFillTheDisksWithKeys() throws Exception {
-        try (var hosts = new GroupClient(network.join(), new MailFormat(firstHosts.group()), firstHosts, List.of())) {
-            Revocation.publish(group.root, "tenant", hosts, Duration.ofMinutes(1));
-        }
+        revoke();
         awaitSameRecords();
 
         assertThatThrownBy(() -> {
@@ -857,6 +947,18 @@ class HostedMailTest extends MailStories {
         cutOff(-1);
         awaitSameRecords();
         reopen();
+    }
+
+    private void revoke() throws Exception {
+        try (var hosts = new GroupClient(network.join(), new MailFormat(firstHosts.group()), firstHosts, List.of())) {
+            Revocation.publish(group.root, "tenant", hosts, Duration.ofMinutes(1));
+        }
+    }
+
+    private Storage moveWith(MailFiles files, Token token) throws Exception {
+        RpcTransport transport = network.join();
+        caller = transport.address();
+        return files.openHosted(files.plan("box", new Placement.Hosts(token)), token, transport, () -> {});
     }
 
     private void move(MailStore old) throws Exception {

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -23,6 +26,7 @@ import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.daemon.mail.upgrade.OldMail;
+import org.hollowmere.daemon.mail.upgrade.OldMailSalvage;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.BeforeEach;
@@ -215,6 +219,50 @@ class OldMailTest {
 
         assertThatThrownBy(this::upgrade).hasMessageContaining(advice);
         assertThat(file).hasBinaryContent(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"length", "schema"})
+    void salvageKeepsTheLettersOfAFileThatSqliteCannotRead(String damage) throws Exception {
+        copy("179b17f6", data.root());
+        if (damage.equals("length")) change("CREATE TABLE last (page); INSERT INTO last VALUES (zeroblob(200000))");
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            if (damage.equals("length")) channel.truncate(channel.size() - 4096);
+            else channel.write(ByteBuffer.allocate(4096));
+        }
+        var files = new MailFiles(data, Mail.QUOTA);
+
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+            assertThat(Mail.texts(store))
+                    .containsSubsequence("first", "", "answer to question", "answer to 7")
+                    .doesNotHaveDuplicates()
+                    .isSubsetOf(UNREAD);
+            assertThat(Mail.read(store).getLast().message().label()).isEqualTo(7L);
+            assertThat(store.storage().continuity().restored()).isTrue();
+        }
+    }
+
+    @Test
+    void salvageKeepsTheLettersThatAreOnlyInTheLog() throws Exception {
+        copy("cc99feb", data.root());
+
+        OldMailSalvage.salvage(file);
+
+        try (MailStore store = Mail.open(file)) {
+            assertThat(Mail.texts(store).equals(UNREAD)).isTrue();
+        }
+    }
+
+    @Test
+    void salvageGivesUpOnlyADamagedLetterAndTakesItsResend() throws Exception {
+        copy("179b17f6", data.root());
+        change("UPDATE letters SET checksum = 0 WHERE seq = 3");
+        var files = new MailFiles(data, Mail.QUOTA);
+
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+            store.store(List.of(again("c")), madeAt, _ -> {});
+            assertThat(Mail.texts(store)).containsExactly("first", "", "answer to question", "answer to 7", "c");
+        }
     }
 
     /** The process is killed in place of its first, second and every later call of a kind. Of writes, it is each 23rd. */

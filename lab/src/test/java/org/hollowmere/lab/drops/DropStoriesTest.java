@@ -219,7 +219,44 @@ class DropStoriesTest {
     /** One run erased the late original as a repeat, at one host. The next met the original first, and erased the resend. */
     @Test
     void aMessageAndItsResendAreNotEachErasedAsARepeatOfTheOther() throws Exception {
+        tellOfTwoRunsThatMeetAResend(false);
+    }
+
+    /** The repeat was erased though its original's pin had been refused. */
+    @Test
+    void norAtHostsWithNoRoomForAPin() throws Exception {
+        tellOfTwoRunsThatMeetAResend(true);
+    }
+
+    /** An ack that passed over the unpinned repeat erased it all the same, and so could one in the other run. */
+    @Test
+    void norByAnAckOfALaterMessageOnTheRepeatsStream() throws Exception {
         tell(world -> {
+            world.hasNoRoomForKeys = true;
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            sender.sendAndWait("first", drop, 0, "key");
+            sender.sendAndWait("again", drop, 0, "key");
+            sender.sendAndWait("again", drop);
+            assertThat(owner.readAll()).containsExactly("first/0", "again/1");
+
+            owner.ack(owner.read.getLast());
+            world.sleep(300);
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isEqualTo(2);
+
+            world.hasNoRoomForKeys = false;
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("first/0");
+            owner.ack(owner.read.getFirst());
+            world.sleep(30);
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isZero();
+        });
+    }
+
+    private void tellOfTwoRunsThatMeetAResend(boolean hasNoRoomForKeys) throws Exception {
+        tell(world -> {
+            world.hasNoRoomForKeys = hasNoRoomForKeys;
             var owner = new Owner(world, world.token(QUOTA));
             DropAddress drop = owner.address();
             var sender = new Sender(world);

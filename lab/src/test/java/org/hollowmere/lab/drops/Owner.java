@@ -1,6 +1,9 @@
 package org.hollowmere.lab.drops;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.drop.DropAddress;
@@ -67,7 +71,7 @@ final class Owner {
         SimProcess process = machine.launch();
         var storage = new HostedStorage(world.join(process), () -> {}, keys, token, new AtomicLong(1 << 20), _ -> {});
         drop = storage.drop().orElseThrow();
-        store = new MailStore(storage);
+        store = new MailStore(world.hasNoRoomForKeys ? refusingKeys(storage) : storage);
         pass = store.newPass();
         World.spawn(process, () -> {
             if (follows) pass.follow(news::raise);
@@ -119,6 +123,23 @@ final class Owner {
     void ack(Read upTo) throws IOException {
         beginAck(upTo);
         world.await("an ack", toAcknowledge::isEmpty);
+    }
+
+    private Storage refusingKeys(HostedStorage storage) {
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (world.hasNoRoomForKeys
+                    && method.getName().equals("write")
+                    && arguments[0] instanceof List<?> items
+                    && items.stream().anyMatch(it -> ((Storage.Item) it).name().section() == Storage.Section.KEYS))
+                throw new StorageFailure(StorageFailure.Kind.OVER_QUOTA, "There is no room for keys.", "Wait.");
+            try {
+                return method.invoke(storage, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+            }
+        };
+        return (Storage)
+                Proxy.newProxyInstance(Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), handler);
     }
 
     private void work() throws IOException {

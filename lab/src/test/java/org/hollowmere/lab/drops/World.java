@@ -103,6 +103,9 @@ final class World {
     /** By their seats. */
     final List<Host> hosts = new ArrayList<>();
 
+    /** Owners that start while this is set have their keys and pins refused until it is cleared. */
+    boolean hasNoRoomForKeys;
+
     SimNetwork.Observer observer = (_, _) -> {};
 
     private final SeededRandom seeds;

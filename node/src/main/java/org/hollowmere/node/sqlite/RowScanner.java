@@ -31,8 +31,13 @@ public final class RowScanner {
      *
      * @param isListed whether its page points to it. If not, it is stale or the page is damaged.
      * @param columns a blob or a text is a {@code byte[]}, and anything else a {@code Long}
+     * @param types their serial types
      */
-    public record Row(long id, boolean isListed, List<Object> columns) {
+    public record Row(long id, boolean isListed, List<Object> columns, List<Integer> types) {
+        public boolean isBlob(int column) {
+            return types.get(column) >= FIRST_STRING_TYPE && types.get(column) % 2 == 0;
+        }
+
         /** Empty if the column is no blob or text. */
         public byte[] bytes(int column) {
             return columns.get(column) instanceof byte[] bytes ? bytes : new byte[0];
@@ -131,7 +136,8 @@ public final class RowScanner {
                 new Row(
                         id,
                         isListed,
-                        types.stream().map(type -> value(type, payload)).toList()),
+                        types.stream().map(type -> value(type, payload)).toList(),
+                        types),
                 end);
     }
 

@@ -15,7 +15,7 @@ public interface Drop {
      *
      * @param replyTo the address of the sender's own drop
      * @param followsGap whether the stream's messages before these have expired unread, or are lost
-     * @param isNew whether it was sent after this run began, so that no earlier run has shown it
+     * @param isNew whether it was sent after this walk began, so that no earlier reader has been shown it
      */
     record Delivery(
             Position position,

@@ -5,7 +5,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
 
 /** Enters the letters of one {@link Drop.Walk} in the {@link ParcelIndex}, and collects the messages that its pass is to show. */
-record DropIndexer(ParcelIndex parcels, long pass, List<Shown> shown) implements Drop.Sink {
+record DropIndexer(ParcelIndex parcels, long pass, List<Shown> shown, boolean hasMetOldMail) implements Drop.Sink {
     @Override
     public boolean has(Position letter) throws StorageFailure {
         return parcels.hasMet(letter, pass);
@@ -19,9 +19,9 @@ record DropIndexer(ParcelIndex parcels, long pass, List<Shown> shown) implements
             long seq = it.first() + parcel.letters().size();
             parcel.letters().add(new Parcel.Letter(seq, MessageKey.digest(it.from(), message.key()), message.data()));
         }
-        boolean followsGap = it.followsGap();
-        for (Shown next : parcels.add(parcel, pass, it.isNew())) {
-            var posting = new StoredMessage.Posting(it.replyTo(), followsGap);
+        if (it.followsGap()) parcels.onGap(it.label(), pass);
+        for (Shown next : parcels.add(parcel, pass, new ParcelIndex.Novelty(it.isNew(), hasMetOldMail))) {
+            var posting = new StoredMessage.Posting(it.replyTo(), parcels.takeGap(it.label(), pass));
             shown.add(new Shown(
                     new StoredMessage(
                             it.label(),
@@ -29,8 +29,8 @@ record DropIndexer(ParcelIndex parcels, long pass, List<Shown> shown) implements
                             it.from(),
                             next.message().data(),
                             posting),
-                    next.number()));
-            followsGap = false;
+                    next.number(),
+                    next.mayBeKnown()));
         }
     }
 }

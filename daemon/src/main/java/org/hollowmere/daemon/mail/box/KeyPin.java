@@ -7,14 +7,27 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /**
- * Names the letter that a reader is shown of those with one key. It is written first, so that every later run shows the same
- * one, although another may have turned up ahead of it.
+ * Names one stored copy of a keyed message. Written to the hosts, it asks every run to show that copy and no other. It never
+ * lets anything be erased.
  */
 record KeyPin(MessageKey key, Position parcel, long seq) {
     /** Of their records, which are among the records of keys, and expire as those do. */
     static final long RECORD_VERSION = 1;
 
     static final int MAX_PER_RECORD = 4096;
+
+    static KeyPin of(Parcel parcel, Parcel.Letter letter) {
+        return new KeyPin(new MessageKey(letter.digest(), parcel.storedAt()), parcel.position(), letter.seq());
+    }
+
+    /** A message with its key that is stored by then repeats it. */
+    long until() {
+        return key.storedAt() + (parcel.isInDrop() ? MessageKey.LIFE_IN_DROP_MILLIS : MessageKey.LIFE_MILLIS);
+    }
+
+    boolean isSameCopy(KeyPin other) {
+        return parcel.equals(other.parcel) && seq == other.seq;
+    }
 
     static byte[] toBytes(List<KeyPin> pins) {
         var out = new WireWriter();

@@ -40,7 +40,7 @@ public final class LogRecovery {
 
         void writeClosing(long upTo, byte[] body) throws StorageFailure;
 
-        /** Whether a run has had that parcel {@linkplain #keep kept}. */
+        /** Whether that parcel has been written again as one that no closing may exclude. */
         boolean isKept(Item parcel);
 
         /** It fetches no bodies, and so verifies nothing. */
@@ -52,7 +52,7 @@ public final class LogRecovery {
 
     private final Hosts hosts;
     private final OwnRecords own;
-    private final KeyIndex keys;
+    private final Originals originals;
     /** Other runs' parcels that are on two hosts, or that a later parcel of their writer calls settled. */
     private final PositionRanges met = new PositionRanges();
     /** The last deadline that another run's parcel can have. */
@@ -66,10 +66,10 @@ public final class LogRecovery {
     private volatile long unbrokenSince;
     private volatile boolean hasMetLatecomer;
 
-    LogRecovery(Hosts hosts, OwnRecords own, KeyIndex keys) {
+    LogRecovery(Hosts hosts, OwnRecords own, Originals originals) {
         this.hosts = hosts;
         this.own = own;
-        this.keys = keys;
+        this.originals = originals;
     }
 
     /** Another router may be writing. Any thread may call it, and it does not wait. */
@@ -185,7 +185,7 @@ public final class LogRecovery {
     private synchronized boolean admit(Parcel parcel, boolean isKept) throws StorageFailure {
         Position position = parcel.position();
         if (!met.contains(position)) {
-            if (!isKept && closing.excludes(parcel) && !keys.isPinned(position)) return false;
+            if (!isKept && closing.excludes(parcel) && !originals.hasPinIn(parcel)) return false;
             if (metUpTo > 0) hasMetLatecomer = true;
             met.add(position, position.count());
         }

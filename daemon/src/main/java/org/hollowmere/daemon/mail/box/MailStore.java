@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail.box;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,8 +16,8 @@ import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Page;
 import org.hollowmere.daemon.mail.box.Storage.Section;
-import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,17 +42,19 @@ public final class MailStore implements AutoCloseable {
     /** Far longer than an epoch of any writer, and than clocks differ. */
     private static final long COMPACT_AFTER_MILLIS = Duration.ofDays(2).toMillis();
 
-    /** An ack must be answered within 55 s. */
-    private static final Duration LONGEST_SEARCH = Duration.ofSeconds(15);
-
     public record Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
         public int size() {
             return stored.data().length + Parcel.LETTER_OVERHEAD;
         }
     }
 
-    /** A message for a reader. Its number counts from 1, in the order in which this run first read its own mail. It is 0 for any other run's. */
-    public record Shown(StoredMessage message, long number) {}
+    /**
+     * A message for a reader.
+     *
+     * @param number it counts from 1, in the order in which this run first read its own mail. It is 0 for any other run's.
+     * @param mayBeKnown whether another router may have shown it before this reader came
+     */
+    public record Shown(StoredMessage message, long number, boolean mayBeKnown) {}
 
     public enum Verdict {
         /** Durable: stored now, or earlier under the same key. */
@@ -85,13 +88,15 @@ public final class MailStore implements AutoCloseable {
         private final List<Shown> found = new ArrayList<>();
 
         private final List<KeyPin> unpinned = new ArrayList<>();
+        private final long ownBefore = own.count();
+        private volatile boolean hasMetOldParcels;
         private long looks = -1;
         private boolean inOthers;
         private Position after = Position.START;
         private long ownUpTo;
-        private final Drop.@Nullable Walk letters = newWalk();
+        private final Drop.@Nullable Walk letters =
+                storage.drop().map(Drop::walk).orElse(null);
         private final List<Shown> foundInDrop = new ArrayList<>();
-        private long looksForDrop = -1;
 
         private Pass(long id) {
             this.id = id;
@@ -101,10 +106,9 @@ public final class MailStore implements AutoCloseable {
         public List<Shown> readDrop() throws StorageFailure {
             if (letters == null) return List.of();
             return checked(() -> {
-                long wanted = looksWanted.get();
-                if (looksForDrop < wanted) load();
-                looksForDrop = wanted;
-                while (foundInDrop.isEmpty() && letters.step(new DropIndexer(parcels, id, foundInDrop))) {}
+                load();
+                while (foundInDrop.isEmpty()
+                        && letters.step(new DropIndexer(parcels, id, foundInDrop, hasMetOldParcels))) {}
                 List<Shown> shown = List.copyOf(foundInDrop);
                 foundInDrop.clear();
                 return shown;
@@ -134,10 +138,10 @@ public final class MailStore implements AutoCloseable {
         public List<Shown> read() throws StorageFailure {
             return checked(() -> {
                 while (found.isEmpty() && readPage()) {}
-                if (recovery != null) {
+                keys.pin(unpinned);
+                if (recovery != null && found.isEmpty() && !hasBegunToClose.getAndSet(true)) {
                     unlessRefused(() -> {
-                        if (!unpinned.isEmpty()) keys.write(unpinned, recovery.surelyPast());
-                        if (found.isEmpty() && !hasBegunToClose.getAndSet(true)) recovery.closeAsListed();
+                        recovery.closeAsListed();
                         return true;
                     });
                 }
@@ -157,11 +161,12 @@ public final class MailStore implements AutoCloseable {
                 after = Position.START;
             }
             if (inOthers) {
-                after = listOthers(after, this::show);
+                after = list(after, false, this::show);
                 inOthers = !after.equals(Position.START);
                 return true;
             }
             long upTo = own.settledUpTo();
+            hasMetOldParcels = ownUpTo >= ownBefore;
             if (ownUpTo >= upTo) return false;
             List<Parcel> kept = own.take(ownUpTo, upTo);
             if (kept == null) upTo = listOwn(upTo);
@@ -172,15 +177,18 @@ public final class MailStore implements AutoCloseable {
         }
 
         private void show(Parcel parcel) throws StorageFailure {
-            List<Shown> shown = parcels.add(parcel, id);
-            found.addAll(shown);
+            Object label = labelsFor(id).labelOf(parcel);
+            boolean isNew = own.has(parcel.position()) && parcel.position().count() > ownBefore;
+            List<Shown> shown =
+                    parcels.add(parcel, id, new ParcelIndex.Novelty(isNew, letters == null || letters.hasReachedEnd()));
+            for (Shown it : shown) {
+                var message = new StoredMessage(label, it.message.seq(), parcel.from(), it.message.data());
+                found.add(new Shown(message, it.number, it.mayBeKnown));
+            }
             if (recovery == null || !recovery.mayBeOvertaken(parcel)) return;
             Set<Long> seqs = shown.stream().map(it -> it.message().seq()).collect(Collectors.toSet());
-            for (Parcel.Letter letter : parcel.letters()) {
-                if (letter.digest().length == 0 || !seqs.contains(letter.seq())) continue;
-                var pin =
-                        new KeyPin(new MessageKey(letter.digest(), parcel.storedAt()), parcel.position(), letter.seq());
-                if (!keys.has(pin)) unpinned.add(pin);
+            for (KeyPin copy : parcel.keyed()) {
+                if (seqs.contains(copy.seq()) && !originals.isPinned(copy)) unpinned.add(copy);
             }
         }
 
@@ -212,41 +220,62 @@ public final class MailStore implements AutoCloseable {
         void take(Parcel parcel) throws StorageFailure;
     }
 
+    private final class Everything implements AckSearch.Listing {
+        @Override
+        public void begin() throws StorageFailure, Malformed {
+            storage.forgetWhatIsKnown();
+            load();
+        }
+
+        /** Another router may have shown this run's mail. */
+        @Override
+        public Position index(Position after) throws StorageFailure, Malformed {
+            if (!storage.isRemote() && hasIndexedOthers) return Position.START;
+            return list(after, storage.isRemote(), parcels::add);
+        }
+    }
+
+    private record Labels(long pass, LabelOwners owners) {}
+
     private final Storage storage;
     private final Scratch scratch = new Scratch(
             KeyIndex.KEYS,
-            KeyIndex.PINS,
+            Originals.CHOSEN,
             KeyIndex.RECORDS,
             ParcelIndex.PARCELS,
-            ParcelIndex.BY_LABEL,
+            ParcelIndex.BY_STREAM,
+            ParcelIndex.REPEATS,
+            ParcelIndex.GAPS,
             ParcelIndex.SPENT,
             ParcelIndex.ERASED,
-            ParcelIndex.NOTES);
+            NoteIndex.NOTES);
+    private final Originals originals = new Originals(scratch);
+    private final NoteIndex notes = new NoteIndex(scratch);
     private final OwnRecords own;
     private final KeyIndex keys;
     private final ParcelIndex parcels;
+    private final AckSearch search;
     private final @Nullable LogRecovery recovery;
     private final AtomicLong passes = new AtomicLong();
     private final AtomicLong looksWanted = new AtomicLong();
     private final AtomicBoolean hasBegunToClose = new AtomicBoolean();
-    private final Object loading = new Object();
-    private volatile boolean isLoaded;
+    private final Turns loading = new Turns();
+    /** The count of {@link #looksWanted} for which the notes and keys have been loaded. */
+    private volatile long loadedFor = -1;
+
+    private volatile @Nullable Labels labels;
     private volatile boolean hasIndexedOthers;
     private volatile long ownIndexedUpTo;
-    private volatile Position searchedUpTo = Position.START;
+    private volatile Position warmUpTo = Position.START;
     private volatile long sweptAt;
-    /** The latest reader's way through the drop, and another for acks that are ahead of that. */
-    private volatile Drop.@Nullable Walk readersWalk;
-
-    private volatile Drop.@Nullable Walk search;
 
     public MailStore(Storage storage) {
         this.storage = storage;
         own = new OwnRecords(() -> Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
-        keys = new KeyIndex(storage, scratch, own);
-        parcels = new ParcelIndex(scratch, keys, own);
-        recovery = storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, keys) : null;
-        readersWalk = search = newWalk();
+        keys = new KeyIndex(storage, scratch, originals);
+        parcels = new ParcelIndex(storage, scratch, keys, own);
+        recovery = storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, originals) : null;
+        search = new AckSearch(storage, parcels, new Everything());
     }
 
     public Storage storage() {
@@ -268,15 +297,7 @@ public final class MailStore implements AutoCloseable {
         var intake = new Intake(storage, own, keys, networkTime);
         List<Verdict> verdicts = intake.store(arrivals, onTrouble);
         try {
-            for (Parcel parcel : intake.confirmed()) {
-                if (parcel.hasReadersLabel())
-                    parcels.add(new Note(parcel.position(), parcel.label().toString(), 0));
-                // Before that, an earlier run's letter may have the key, and a reader may have seen it.
-                if (!hasIndexedOthers) continue;
-                for (Parcel.Letter letter : parcel.letters()) {
-                    if (letter.digest().length > 0) keys.claim(parcel, letter);
-                }
-            }
+            for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel);
         } catch (StorageFailure e) {
             onTrouble.accept(e);
         }
@@ -302,18 +323,15 @@ public final class MailStore implements AutoCloseable {
     /** Loads the keys, and looks at the oldest mail. Storing does not need it, but then has fewer repeated messages to store. */
     public boolean warmUp() throws StorageFailure {
         return checked(() -> {
-            if (!isLoaded) load();
-            if (!hasIndexedOthers) searchedUpTo = listOthers(searchedUpTo, parcel -> parcels.add(parcel, 0));
+            load();
+            if (!hasIndexedOthers) warmUpTo = list(warmUpTo, false, parcels::add);
             return hasIndexedOthers;
         });
     }
 
     public Pass newPass() {
         own.keep(true);
-        var pass = new Pass(passes.incrementAndGet());
-        readersWalk = pass.letters;
-        search = newWalk();
-        return pass;
+        return new Pass(passes.incrementAndGet());
     }
 
     /** Another router has the same keys, and may have stored or acknowledged mail. Any thread may call it. */
@@ -349,8 +367,13 @@ public final class MailStore implements AutoCloseable {
 
     /** The labels of stored messages that a reader chose, and not the router. */
     public List<String> readersLabels(int limit) throws StorageFailure {
-        loadNotes();
-        return parcels.readersLabels(limit);
+        return new ArrayList<>(labelsFor(passes.get()).labels(limit));
+    }
+
+    /** Whether streams of several routers had that label when the reader came, so that it names none. It does not wait. */
+    public boolean isAmbiguous(String label) {
+        Labels known = labels;
+        return known != null && known.owners.isAmbiguous(label);
     }
 
     /** Whether {@link #remove} has work even without an ack. */
@@ -361,18 +384,24 @@ public final class MailStore implements AutoCloseable {
     /** Carries out acks: for each stream, up to that {@code seq}, but no further than the {@link Shown#number} given. */
     public void remove(Map<String, Long> acks, long shownUpTo, long networkTime) throws StorageFailure {
         checked(() -> {
-            var removal = new Removal(storage, own, keys, parcels, networkTime);
-            long began = System.nanoTime();
-            for (var ack : acks.entrySet()) {
-                // A reader may acknowledge what an earlier run showed it, without being shown it again.
-                while (!hasIndexedOthers && !parcels.reaches(ack.getKey(), ack.getValue())) {
-                    if (System.nanoTime() - began > LONGEST_SEARCH.toNanos()) throw stillSearching();
-                    warmUp();
-                }
-                searchDrop(ack.getKey(), ack.getValue(), began);
-                removal.acknowledge(ack.getKey(), ack.getValue(), shownUpTo);
+            load();
+            var streams = new LinkedHashMap<String, Long>();
+            // They may be the last of a reader whose successor has come.
+            for (var ack : acks.entrySet())
+                streams.merge(labelsFor(0).streamNamed(ack.getKey()), ack.getValue(), Math::max);
+            search.find(streams);
+            var removal = new Removal(storage, scratch, own, keys, parcels, networkTime);
+            var found = new LinkedHashMap<String, Long>();
+            for (var ack : streams.entrySet()) {
+                boolean isFound = storage.isRemote() && parcels.reaches(ack.getKey(), ack.getValue());
+                if (isFound) found.put(ack.getKey(), ack.getValue());
+                // Another router may have shown it. But an ack with a reader's label may be a late one for an earlier
+                // stream.
+                boolean isNamed = isFound && acks.containsKey(ack.getKey());
+                removal.acknowledge(ack.getKey(), ack.getValue(), isNamed ? Long.MAX_VALUE : shownUpTo);
             }
             removal.finish();
+            found.forEach(search::onDone);
             return true;
         });
     }
@@ -393,7 +422,7 @@ public final class MailStore implements AutoCloseable {
                 keys.onErased(names);
             }
             keys.forgetExpiredBy(oldest);
-            storage.compact(Math.min(networkTime, System.currentTimeMillis()) - COMPACT_AFTER_MILLIS);
+            storage.compact(Math.min(networkTime, Platform.current().wallClock()) - COMPACT_AFTER_MILLIS);
         } catch (StorageFailure _) {
             // An expired key is ignored wherever it is left, and the next sweep tries again.
         }
@@ -401,7 +430,7 @@ public final class MailStore implements AutoCloseable {
 
     /** Whether it holds no message that a reader would be shown. There must be no reader. */
     public boolean isEmpty() throws StorageFailure {
-        var pass = new Pass(-passes.incrementAndGet());
+        var pass = new Pass(passes.incrementAndGet());
         return pass.read().isEmpty() && pass.readDrop().isEmpty();
     }
 
@@ -428,51 +457,48 @@ public final class MailStore implements AutoCloseable {
         scratch.close();
     }
 
-    private void listAgain() {
+    /** For a new reader, since another router may have come and gone unnoticed. Any thread may call it. */
+    public void listAgain() {
         storage.forgetWhatIsKnown();
         looksWanted.incrementAndGet();
     }
 
+    /** Fetches the notes and keys, unless it has since they were last in doubt. */
     private void load() throws StorageFailure, Malformed {
-        synchronized (loading) {
-            loadNotes();
+        if (loadedFor == looksWanted.get()) return;
+        try (var _ = loading.take()) {
+            long wanted = looksWanted.get();
+            if (loadedFor == wanted) return;
+            storage.forEachPage(Section.NOTES, items -> {
+                for (Item item : items) notes.add(item);
+            });
             if (recovery != null) recovery.onNotesLoaded();
             keys.load();
-            isLoaded = true;
+            loadedFor = wanted;
         }
     }
 
-    private Drop.@Nullable Walk newWalk() {
-        return storage.drop().map(Drop::walk).orElse(null);
-    }
-
-    private void searchDrop(String label, long seq, long began) throws StorageFailure, Malformed {
-        Drop.Walk readers = readersWalk;
-        Drop.Walk walk = search;
-        if (readers == null || walk == null || !StreamLabels.isRouters(label)) return;
-        while (!readers.hasReachedEnd() && !parcels.reaches(label, seq)) {
-            if (System.nanoTime() - began > LONGEST_SEARCH.toNanos()) throw stillSearching();
-            if (!isLoaded) load();
-            if (!walk.step(new DropIndexer(parcels, 0, new ArrayList<>()))) return;
+    /** As they were when that pass began, or a later one. */
+    private LabelOwners labelsFor(long pass) throws StorageFailure {
+        Labels known = labels;
+        if (known != null && known.pass >= pass) return known.owners;
+        try (var _ = loading.take()) {
+            known = labels;
+            if (known == null || known.pass < pass) known = new Labels(pass, new LabelOwners(storage, own));
+            labels = known;
+            return known.owners;
         }
     }
 
-    private void loadNotes() throws StorageFailure {
-        List<Position> hidden = own.hidden();
-        storage.forEachPage(Section.NOTES, items -> {
-            for (Item item : items) {
-                if (!hidden.contains(item.name().position())) parcels.add(Note.of(item));
-            }
-        });
-    }
-
-    /** Indexes a page of other runs' parcels. Returns where to go on, or the start once there are no more. */
-    private Position listOthers(Position after, ParcelReader reader) throws StorageFailure, Malformed {
+    /** Reads a page of other runs' parcels, and maybe this one's. Returns where to go on, or the start once there are no more. */
+    private Position list(Position after, boolean withOwn, ParcelReader reader) throws StorageFailure, Malformed {
         Page page = storage.list(Section.PARCELS, after);
-        List<Item> others = page.items().stream()
-                .filter(it -> !own.has(it.name().position()))
-                .toList();
-        if (recovery == null) for (Item item : others) reader.take(Parcel.of(item));
+        var others = new ArrayList<Item>();
+        for (Item item : page.items()) {
+            if (!own.has(item.name().position())) others.add(item);
+            else if (withOwn) reader.take(Parcel.of(item));
+        }
+        if (recovery == null) for (Item item : others) reader.take(confirmed(Parcel.of(item)));
         else for (Parcel parcel : recovery.admit(others)) reader.take(parcel);
         if (!page.more()) {
             if (recovery != null) recovery.onAllListed();
@@ -480,12 +506,13 @@ public final class MailStore implements AutoCloseable {
             return Position.START;
         }
         Position last = page.items().getLast().name().position();
-        return own.has(last) ? last.withCount(Long.MAX_VALUE) : last;
+        return own.has(last) && !withOwn ? last.withCount(Long.MAX_VALUE) : last;
     }
 
-    private static StorageFailure stillSearching() {
-        return new StorageFailure(
-                Kind.LATE, "The mailbox has not found that message yet.", "Send the acknowledgement again.");
+    /** A file has no mail that an earlier run can still take back. */
+    private Parcel confirmed(Parcel parcel) throws StorageFailure {
+        keys.onConfirmed(parcel);
+        return parcel;
     }
 
     /** Mail must be readable even at hosts that have no room left for anything, or it could never be erased. */
@@ -493,12 +520,12 @@ public final class MailStore implements AutoCloseable {
         try {
             return checked(write);
         } catch (StorageFailure e) {
-            if (e.kind() != Kind.OVER_QUOTA && e.kind() != Kind.DISK_FULL && e.kind() != Kind.REVOKED) throw e;
+            if (!e.isRefusal()) throw e;
             return false;
         }
     }
 
-    private static <T> T checked(Work<T> work) throws StorageFailure {
+    static <T> T checked(Work<T> work) throws StorageFailure {
         try {
             return work.run();
         } catch (Malformed e) {

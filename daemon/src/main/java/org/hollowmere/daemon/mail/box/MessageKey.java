@@ -22,6 +22,12 @@ public record MessageKey(byte[] digest, long storedAt) {
     /** Seven days are promised; the eighth is for clocks that are wrong. */
     static final long LIFE_MILLIS = Duration.ofDays(8).toMillis();
 
+    /** A letter in the drop can be read for 31 days, and its sender may repeat it for as long. */
+    static final long LIFE_IN_DROP_MILLIS = Duration.ofDays(32).toMillis();
+
+    /** Of a record whose keys came through the drop. */
+    static final long DROP_RECORD_VERSION = 2;
+
     /** Empty for a message without a key. */
     static byte[] digest(Address sender, byte[] key) {
         return key.length == 0 ? key : Arrays.copyOf(Suite.crypto().hash(sender.reveal(), key), DIGEST_BYTES);

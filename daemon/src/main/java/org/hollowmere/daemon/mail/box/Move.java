@@ -3,8 +3,12 @@ package org.hollowmere.daemon.mail.box;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
@@ -17,6 +21,8 @@ import org.hollowmere.store.wire.Suite;
  */
 public final class Move {
     private static final int FINGERPRINT_BYTES = 16;
+    private static final String MOVED =
+            "CREATE TABLE moved (fingerprint BLOB PRIMARY KEY, copies INTEGER) WITHOUT ROWID";
     private static final int RECORD_BYTES = 128 << 10;
 
     /** Where the mail goes. */
@@ -24,12 +30,16 @@ public final class Move {
         /** The epoch up to which the section takes no more records. */
         long floor(Section section) throws StorageFailure;
 
+        /** Fails unless the hosts would now take so many parcels, of that length together. */
+        void requireRoomFor(long parcels, long bytes) throws StorageFailure;
+
         /** From now on the mailbox says that it was started from a copy. */
         void markRestored() throws StorageFailure;
     }
 
     private final Hosts hosts;
     private final Scratch scratch;
+    private final NoteIndex noted;
     private final OwnRecords positions = new OwnRecords(() -> Import.EPOCH);
     /** Another file has moved before, whose reader may have acknowledged whatever else this one has. */
     private boolean mayBeACopy;
@@ -37,42 +47,86 @@ public final class Move {
     private Move(Hosts hosts, Scratch scratch) {
         this.hosts = hosts;
         this.scratch = scratch;
+        noted = new NoteIndex(scratch);
+    }
+
+    /** Fails if the hosts would refuse what has yet to move. */
+    public static void check(Storage file, Hosts hosts) throws StorageFailure {
+        var lengths = new LongSummaryStatistics();
+        try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
+            var move = new Move(hosts, scratch);
+            move.load(file);
+            file.forEachPage(Section.PARCELS, items -> {
+                for (Item item : items)
+                    move.unmoved(item)
+                            .ifPresent(
+                                    it -> lengths.accept(it.toItems().getLast().body().length));
+            });
+        }
+        if (lengths.getCount() > 0) hosts.requireRoomFor(lengths.getCount(), lengths.getSum());
     }
 
     /** It can be repeated, wherever it was cut short. */
     public static void copy(Storage file, Hosts hosts) throws StorageFailure {
-        try (var scratch = new Scratch(
-                "CREATE TABLE moved (fingerprint BLOB PRIMARY KEY, copies INTEGER) WITHOUT ROWID", ParcelIndex.NOTES)) {
+        try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
             new Move(hosts, scratch).copy(file);
         }
     }
 
-    private void copy(Storage file) throws StorageFailure {
+    /** Before a file is used again, of which a part may have moved. It lists its parcels, for the next move to erase those that are read. */
+    public static void abandon(Storage file) throws StorageFailure {
+        var records = new OwnRecords(() -> Import.EPOCH);
+        file.forEachPage(Section.PARCELS, items -> {
+            var list = new WireWriter();
+            for (Item item : items) list.bytes(item.name().position().toBytes());
+            file.write(List.of(new Item(new Name(Section.MOVED, records.next(0)), 0, list.toBytes())));
+        });
+    }
+
+    private void load(Storage file) throws StorageFailure {
         hosts.forEachPage(Section.MOVED, this::loadFingerprints);
+        file.forEachPage(Section.NOTES, items -> {
+            for (Item item : items) noted.add(item);
+        });
+    }
+
+    private void copy(Storage file) throws StorageFailure {
+        load(file);
         if (file.continuity().isNews()) hosts.markRestored();
 
         long keysFloor = hosts.floor(Section.KEYS);
         file.forEachPage(Section.KEYS, items -> writeAbove(keysFloor, items));
-        file.forEachPage(Section.NOTES, items -> {
-            for (Item item : items)
-                scratch.update(
-                        "INSERT INTO notes VALUES (?, '', ?)", item.name().position(), item.version());
-        });
         long floor = hosts.floor(Section.PARCELS);
-        file.forEachPage(Section.PARCELS, items -> {
-            try {
-                copyParcels(floor, items);
-            } catch (Malformed e) {
-                throw StorageFailure.unreadable(e);
-            }
+        file.forEachPage(Section.MOVED, lists -> {
+            for (Item list : lists) repeatAcks(file, floor, list);
         });
+        file.forEachPage(Section.PARCELS, items -> copyParcels(floor, items));
         writeFingerprints(new byte[0]);
+    }
+
+    /** Those that the file has had since a move was abandoned. */
+    private void repeatAcks(Storage file, long floor, Item list) throws StorageFailure {
+        var read = new LinkedHashSet<Name>();
+        var notes = new ArrayList<Item>();
+        try {
+            for (var in = new WireReader(list.body()); in.remaining() > 0; ) {
+                Position at = Position.read(in);
+                noted.on(at).filter(it -> it.acknowledged() > 0).ifPresent(it -> notes.add(it.toItem()));
+                if (file.holds(at)) continue;
+                for (Position there : List.of(at, above(floor, at)))
+                    read.addAll(List.of(new Name(Section.PARCELS, there), new Name(Section.NOTES, there)));
+            }
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
+        }
+        writeAbove(floor, notes);
+        hosts.erase(List.copyOf(read));
     }
 
     /** An empty record marks the end of a move. */
     private void loadFingerprints(List<Item> items) throws StorageFailure {
         for (Item item : items) {
-            mayBeACopy |= item.body().length == 0;
+            mayBeACopy |= item.body().length == 0 && item.version() == 0;
             for (int at = 0; at < item.body().length; at += FINGERPRINT_BYTES) {
                 scratch.update("INSERT INTO moved VALUES (?, 1) ON CONFLICT DO UPDATE SET copies = copies + 1", (Object)
                         Arrays.copyOfRange(item.body(), at, at + FINGERPRINT_BYTES));
@@ -81,22 +135,18 @@ public final class Move {
     }
 
     /** Each of the three writes is durable before the next begins. */
-    private void copyParcels(long floor, List<Item> items) throws StorageFailure, Malformed {
+    private void copyParcels(long floor, List<Item> items) throws StorageFailure {
         var notes = new ArrayList<Item>();
         var parcels = new ArrayList<Item>();
         var fingerprints = new WireWriter();
         for (Item item : items) {
-            Parcel parcel = Parcel.of(item);
-            long acknowledged =
-                    scratch.number("SELECT max(acknowledged) FROM notes WHERE position = ?", parcel.position());
-            long lastMoved = lastMoved(parcel, acknowledged);
-            if (lastMoved == parcel.letters().getLast().seq()) continue;
-            parcel.letters().removeIf(letter -> letter.seq() >= acknowledged && letter.seq() <= lastMoved);
+            Parcel parcel = unmoved(item).orElse(null);
+            if (parcel == null) continue;
+            Note note = noted.orBlank(parcel.position(), parcel.label());
             for (Parcel.Letter letter : parcel.letters()) {
-                if (letter.seq() >= acknowledged) fingerprints.bytes(fingerprint(parcel, letter));
+                if (!note.covers(letter.seq())) fingerprints.bytes(fingerprint(parcel, letter));
             }
-            if (acknowledged > 0 || parcel.hasReadersLabel())
-                notes.add(new Note(parcel.position(), parcel.label().toString(), acknowledged).toItem());
+            if (note.acknowledged() > 0 || parcel.hasReadersLabel()) notes.add(note.toItem());
             parcels.add(parcel.toItems().getLast());
         }
         if (mayBeACopy && !parcels.isEmpty()) {
@@ -110,11 +160,21 @@ public final class Move {
             writeFingerprints(Arrays.copyOfRange(all, at, Math.min(all.length, at + RECORD_BYTES)));
     }
 
+    /** The parcel without the letters that have moved before, unless all have. It may be asked once for each. */
+    private Optional<Parcel> unmoved(Item item) throws StorageFailure {
+        Parcel parcel = MailStore.checked(() -> Parcel.of(item));
+        Note note = noted.orBlank(parcel.position(), parcel.label());
+        long lastMoved = lastMoved(parcel, note);
+        if (parcel.letters().stream().allMatch(it -> it.seq() <= lastMoved)) return Optional.empty();
+        parcel.letters().removeIf(letter -> !note.covers(letter.seq()) && letter.seq() <= lastMoved);
+        return Optional.of(parcel);
+    }
+
     /** The {@code seq} of its last letter that has moved before, or -1. Those before it had moved too, or been acknowledged. */
-    private long lastMoved(Parcel parcel, long acknowledged) throws StorageFailure {
+    private long lastMoved(Parcel parcel, Note note) throws StorageFailure {
         long last = -1;
         for (Parcel.Letter letter : parcel.letters()) {
-            if (letter.seq() < acknowledged) continue;
+            if (note.covers(letter.seq())) continue;
             Object fingerprint = fingerprint(parcel, letter);
             if (scratch.number("SELECT max(copies) FROM moved WHERE fingerprint = ?", fingerprint) == 0) {
                 // Converted mail has no time, and a reader may use a label again, so this may be another stream.
@@ -133,11 +193,14 @@ public final class Move {
     }
 
     /** Records that are not above the floor go just above it, in their order: their epoch becomes a part of their writer. */
+    private static Position above(long floor, Position at) {
+        return at.began() > floor ? at : new Position(floor, (at.began() << 32) | (at.writer() >>> 32), at.count());
+    }
+
     private void writeAbove(long floor, List<Item> items) throws StorageFailure {
         var lifted = new ArrayList<Item>();
         for (Item item : items) {
-            Position at = item.name().position();
-            if (at.began() <= floor) at = new Position(floor, (at.began() << 32) | (at.writer() >>> 32), at.count());
+            Position at = above(floor, item.name().position());
             lifted.add(new Item(new Name(item.name().section(), at), item.version(), item.body()));
         }
         hosts.write(lifted);

@@ -32,11 +32,17 @@ public final class OneCopyStorage implements Storage {
     private static final long KEPT_FREE_BYTES = 3 << 19;
 
     private static final int PAGE_BYTES = 1 << 20;
-    private static final String SALVAGE = " Or open the mailbox with \"salvage\": true, which keeps what is intact.";
+    public static final String SALVAGE = " Or open the mailbox with \"salvage\": true, which keeps what is intact.";
 
     @FunctionalInterface
     private interface Work<T> {
         T run() throws IOException, Malformed, StorageFailure;
+    }
+
+    /** Replaces a file that is closed by one with what is intact in it. */
+    @FunctionalInterface
+    public interface Salvager {
+        void replace(Path file) throws IOException;
     }
 
     private final Path file;
@@ -86,14 +92,21 @@ public final class OneCopyStorage implements Storage {
      * stays under another name, since a person may get more from it.
      */
     public static void salvage(Path file) throws StorageFailure {
+        salvage(file, it -> LocalStore.salvage(it, LocalRecords::verify));
+    }
+
+    /** The same, for a file of another format. */
+    public static void salvage(Path file, Salvager salvager) throws StorageFailure {
         explaining(file, () -> {
             Path aside = file.resolveSibling(
                     file.getFileName() + "-damaged-" + Platform.current().wallClock());
             PrivateFiles.settle(Files.copy(file, aside));
+            Path log = Path.of(file + "-wal");
+            if (Files.exists(log)) PrivateFiles.settle(Files.copy(log, Path.of(aside + "-wal")));
             LoggerFactory.getLogger("mail")
                     .warn("The damaged mail file is kept as {}. Delete it when you no longer need it", aside);
             new Witness(file).distrust();
-            LocalStore.salvage(file, LocalRecords::verify);
+            salvager.replace(file);
             return file;
         });
     }
@@ -181,7 +194,7 @@ public final class OneCopyStorage implements Storage {
                 Optional<Item> whole = get(new Name(Section.PARCELS, item.name().position()));
                 if (whole.isPresent())
                     entries.add(LocalRecords.entry(Parcel.of(whole.get())
-                            .withoutDataBelow(item.version())
+                            .withoutDataUnder(Note.of(item))
                             .toItems()
                             .getLast()));
             }
@@ -211,6 +224,11 @@ public final class OneCopyStorage implements Storage {
                 if (!items.isEmpty() || !page.more()) return new Page(items, page.more());
             }
         });
+    }
+
+    @Override
+    public synchronized boolean holds(Position parcel) throws StorageFailure {
+        return explaining(file, () -> get(new Name(Section.PARCELS, parcel)).isPresent());
     }
 
     @Override

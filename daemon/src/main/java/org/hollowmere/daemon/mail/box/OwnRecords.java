@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.mail.box;
 
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Section;
+import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ final class OwnRecords {
 
     private static final int MAX_KEPT_BYTES = 2 << 20;
 
-    private final long writer = new SecureRandom().nextLong();
+    private final long writer = Platform.current().random().nextLong();
     private final NavigableSet<Long> unsettled = new TreeSet<>();
     private final NavigableMap<Long, Parcel> kept = new TreeMap<>();
     /** Bounded by the batches in flight, and as many as one change erases, since nothing new is written then. */
@@ -63,6 +63,15 @@ final class OwnRecords {
     /** Once it has written anything. */
     synchronized Position at(long number) {
         return new Position(epochs.floorEntry(Math.max(1, number)).getValue(), writer, number);
+    }
+
+    long writer() {
+        return writer;
+    }
+
+    /** Of its last record so far. */
+    synchronized long count() {
+        return count;
     }
 
     boolean has(Position position) {

@@ -65,7 +65,7 @@ record Parcel(
             out.u32(letter.data.length).bytes(letter.data);
         }
         var items = new ArrayList<Item>();
-        if (hasReadersLabel()) items.add(new Note(position, label.toString(), 0).toItem());
+        if (hasReadersLabel()) items.add(new Note(position, label.toString()).toItem());
         items.add(new Item(new Name(Section.PARCELS, position), 0, out.toBytes()));
         return items;
     }
@@ -75,12 +75,19 @@ record Parcel(
         return size() + message.data().length <= BYTES_ON_DISK;
     }
 
-    /** Those letters keep only their keys. */
-    Parcel withoutDataBelow(long seq) {
+    /** The letters that it covers keep only their keys. */
+    Parcel withoutDataUnder(Note note) {
         List<Letter> left = letters.stream()
-                .map(it -> it.seq < seq ? new Letter(it.seq, it.digest, new byte[0]) : it)
+                .map(it -> note.covers(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
                 .toList();
         return new Parcel(position, label, from, storedAt, left, attempt);
+    }
+
+    List<KeyPin> keyed() {
+        return letters.stream()
+                .filter(it -> it.digest.length > 0)
+                .map(it -> KeyPin.of(this, it))
+                .toList();
     }
 
     boolean hasReadersLabel() {

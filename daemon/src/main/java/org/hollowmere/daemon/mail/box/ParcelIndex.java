@@ -3,38 +3,43 @@ package org.hollowmere.daemon.mail.box;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
-import org.hollowmere.daemon.mail.box.Storage.Name;
-import org.hollowmere.daemon.mail.box.Storage.Section;
 
-/** The parcels that this run has fetched and not erased, without their data, and the {@link Note}s on any. */
+/** The parcels that this run has fetched and not erased, without their data. */
 final class ParcelIndex {
     static final String PARCELS = """
             CREATE TABLE parcels (
-                id INTEGER PRIMARY KEY, position BLOB UNIQUE, label TEXT, first INTEGER, end INTEGER, number INTEGER,
-                stored_at INTEGER, keys BLOB, pass INTEGER, spent INTEGER)""";
-    static final String BY_LABEL = "CREATE INDEX by_label ON parcels (label, id)";
+                id INTEGER PRIMARY KEY, position BLOB UNIQUE, stream TEXT, label TEXT, first INTEGER, end INTEGER,
+                unkeyed_end INTEGER, number INTEGER, stored_at INTEGER, keyed BLOB, pass INTEGER, spent INTEGER)""";
+    static final String BY_STREAM = "CREATE INDEX by_stream ON parcels (stream, id)";
     static final String SPENT = "CREATE INDEX spent ON parcels (id) WHERE spent";
-    static final String NOTES =
-            "CREATE TABLE notes (position BLOB PRIMARY KEY, label TEXT, acknowledged INTEGER) WITHOUT ROWID";
 
-    /** The letters of the drop that it has lately erased, which a slow host may yet list or push. */
+    /** The parcels that stay for the sake of a hidden repeat. */
+    static final String REPEATS =
+            "CREATE TABLE repeats (digest BLOB, position BLOB, PRIMARY KEY (digest, position)) WITHOUT ROWID";
+
+    /** The streams whose next message follows a gap, which may lie before a letter that has nothing to show. */
+    static final String GAPS = "CREATE TABLE gaps (stream TEXT PRIMARY KEY, pass INTEGER) WITHOUT ROWID";
+
+    /** What it has lately erased, which a slow host or a page on its way may yet bring. */
     static final String ERASED = "CREATE TABLE erased (id INTEGER PRIMARY KEY, position BLOB UNIQUE)";
 
     /** It remembers so many, and all that are less than three minutes older than the one that it erases. */
     private static final int REMEMBERED_ERASURES = 16_384;
 
-    private static final String ROWS = """
-            SELECT position, id, p.label, first, end, number, keys, pass, coalesce(acknowledged, -1)
-            FROM parcels p LEFT JOIN notes USING (position) WHERE\s""";
+    private static final String ROWS =
+            "SELECT position, id, label, first, end, unkeyed_end, number, keyed FROM parcels WHERE ";
 
     /**
-     * @param end one more than the last {@code seq} that can be shown, which a repeated message's cannot
+     * @param end one more than its last {@code seq}
+     * @param unkeyedEnd the same, of its messages without a key, or 0
      * @param number that of its first letter, as in {@link Shown}
-     * @param noted as in its {@link Note}, or -1
+     * @param keyed the {@link KeyPin}s of its messages with a key
      */
     record Row(
             Position position,
@@ -42,138 +47,190 @@ final class ParcelIndex {
             String label,
             long first,
             long end,
+            long unkeyedEnd,
             long number,
-            byte[] keys,
-            long pass,
-            long noted) {
-        List<Name> names() {
-            var parcel = new Name(Section.PARCELS, position);
-            return noted < 0 ? List.of(parcel) : List.of(parcel, new Name(Section.NOTES, position));
-        }
-    }
+            byte[] keyed) {}
 
+    /**
+     * What says that no reader at another router has been shown a message before this one came.
+     *
+     * @param isNew whether it was stored since
+     * @param hasMetOldMail whether every older copy of it would be known by now
+     */
+    record Novelty(boolean isNew, boolean hasMetOldMail) {}
+
+    private final Storage storage;
     private final Scratch scratch;
     private final KeyIndex keys;
+    private final Originals originals;
+    private final NoteIndex notes;
     private final OwnRecords own;
+    /** Two threads read and one removes, and each must see what the others have chosen or erased. */
+    private final Turns turns = new Turns();
+
     private long nextNumber = 1;
     private long erasures;
+    private volatile boolean hasHadGap;
 
-    ParcelIndex(Scratch scratch, KeyIndex keys, OwnRecords own) {
+    ParcelIndex(Storage storage, Scratch scratch, KeyIndex keys, OwnRecords own) {
+        this.storage = storage;
         this.scratch = scratch;
         this.keys = keys;
         this.own = own;
+        originals = new Originals(scratch);
+        notes = new NoteIndex(scratch);
     }
 
     static Position position(ResultSet row) throws SQLException, Malformed {
         return Position.read(new WireReader(row.getBytes(1)));
     }
 
+    /** For an ack to find. It decides nothing. */
+    void add(Parcel parcel) throws StorageFailure {
+        var _ = add(parcel, 0, new Novelty(false, false));
+    }
+
     /** Returns the messages that this pass has yet to show. Pass 0 shows none. A parcel keeps the mark of the latest reader's. */
-    List<Shown> add(Parcel parcel, long pass) throws StorageFailure {
-        return add(parcel, pass, own.has(parcel.position()));
-    }
-
-    /** @param isNew whether no other run can have shown it */
-    synchronized List<Shown> add(Parcel parcel, long pass, boolean isNew) throws StorageFailure {
-        if (wasErased(parcel.position())) return List.of();
-        List<Row> known = rows("position = ?", parcel.position());
-        if (!known.isEmpty() && (pass == 0 || known.getFirst().pass == pass)) return List.of();
-        long first = parcel.letters().getFirst().seq();
-        long number = known.isEmpty() ? (isNew ? number(parcel) : 0) : known.getFirst().number;
-        long acknowledged = scratch.number("SELECT max(acknowledged) FROM notes WHERE position = ?", parcel.position());
-
-        var shown = new ArrayList<Shown>();
-        var claimed = new ArrayList<MessageKey>();
-        var originals = new ArrayList<KeyPin>();
-        long end = first;
-        for (Parcel.Letter letter : parcel.letters()) {
-            if (letter.digest().length > 0) {
-                keys.secureOriginalOf(parcel, letter);
-                if (!keys.claim(parcel, letter)) {
-                    keys.pinOfOriginal(parcel, letter).ifPresent(originals::add);
-                    continue;
-                }
-                claimed.add(new MessageKey(letter.digest(), parcel.storedAt()));
-            }
-            end = letter.seq() + 1;
-            if (letter.seq() < acknowledged) continue;
-            var message = new StoredMessage(parcel.label(), letter.seq(), parcel.from(), letter.data());
-            shown.add(new Shown(message, number == 0 ? 0 : number + letter.seq() - first));
+    List<Shown> add(Parcel parcel, long pass, Novelty novelty) throws StorageFailure {
+        Position position = parcel.position();
+        try (var _ = turns.take()) {
+            if (hasMet(position, pass)) return List.of();
+            if (!hasMet(position, 0)) insert(parcel, own.has(position) || novelty.isNew ? number(parcel) : 0);
+            return pass == 0 ? List.of() : show(parcel, pass, novelty);
         }
-        keys.writeUnlessRefused(originals); // Before the row that lets their repeats be erased.
-        scratch.update(
-                "INSERT INTO parcels VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT DO UPDATE SET pass = max(pass, ?8), spent = ?9",
-                parcel.position(),
-                parcel.label().toString(),
-                first,
-                end,
-                number,
-                parcel.storedAt(),
-                MessageKey.toBytes(claimed),
-                pass,
-                shown.isEmpty());
-        return shown;
     }
 
-    /** Whether that pass has no need of a letter. Pass 0 has met whatever any has. */
-    synchronized boolean hasMet(Position letter, long pass) throws StorageFailure {
-        return wasErased(letter)
-                || scratch.number(
-                                "SELECT count(*) FROM parcels WHERE position = ? AND (spent OR ? IN (0, pass))",
-                                letter,
-                                pass)
-                        > 0;
+    /** Whether that pass has no need of a parcel. Pass 0 has met whatever any has. */
+    boolean hasMet(Position parcel, long pass) throws StorageFailure {
+        return scratch.number("SELECT count(*) FROM parcels WHERE position = ? AND pass >= ?", parcel, pass) > 0
+                || wasErased(parcel);
     }
 
-    void add(Note note) throws StorageFailure {
-        scratch.update(
-                "INSERT INTO notes VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET acknowledged = max(acknowledged, ?3)",
-                note.parcel(),
-                note.label(),
-                note.acknowledged());
+    void onGap(String stream, long pass) throws StorageFailure {
+        if (pass > 0) scratch.update("REPLACE INTO gaps VALUES (?, ?)", stream, pass);
+        hasHadGap = true;
+    }
+
+    boolean takeGap(String stream, long pass) throws StorageFailure {
+        if (!hasHadGap || scratch.number("SELECT count(*) FROM gaps WHERE stream = ? AND pass = ?", stream, pass) == 0)
+            return false;
+        scratch.update("DELETE FROM gaps WHERE stream = ?", stream);
+        return true;
     }
 
     /** The next few of a stream's, in order. */
-    List<Row> of(String label, long afterId) throws StorageFailure {
-        return rows("p.label = ? AND id > ? ORDER BY id LIMIT " + Storage.MAX_RECORDS, label, afterId);
+    List<Row> of(String stream, long afterId) throws StorageFailure {
+        return rows("stream = ? AND id > ? ORDER BY id LIMIT " + Storage.MAX_RECORDS, stream, afterId);
     }
 
-    /** Some of those that have nothing left to show. */
+    /** Some of those that may have nothing left to keep. */
     List<Row> spent() throws StorageFailure {
         return rows("spent ORDER BY id LIMIT " + Storage.MAX_RECORDS);
     }
 
-    boolean reaches(String label, long seq) throws StorageFailure {
-        return scratch.number("SELECT EXISTS (SELECT 1 FROM parcels WHERE label = ? AND end > ?)", label, seq) == 1;
+    void onNotSpent(Position parcel) throws StorageFailure {
+        scratch.update("UPDATE parcels SET spent = 0 WHERE position = ?", parcel);
+    }
+
+    void onAcknowledged(MessageKey key) throws StorageFailure {
+        Object digest = key.digest();
+        scratch.update(
+                "UPDATE parcels SET spent = 1 WHERE position IN (SELECT position FROM repeats WHERE digest = ?)",
+                digest);
+        scratch.update("DELETE FROM repeats WHERE digest = ?", digest);
+    }
+
+    boolean reaches(String stream, long seq) throws StorageFailure {
+        return scratch.number("SELECT EXISTS (SELECT 1 FROM parcels WHERE stream = ? AND end > ?)", stream, seq) == 1;
     }
 
     long oldestOr(long time) throws StorageFailure {
         return scratch.number("SELECT min(?1, coalesce(min(stored_at), ?1)) FROM parcels", time);
     }
 
-    /** Those that a reader chose, and not the router. */
-    List<String> readersLabels(int limit) throws StorageFailure {
-        return scratch.query(
-                "SELECT DISTINCT label FROM notes WHERE label NOT GLOB ? LIMIT ?",
-                row -> row.getString(1),
-                StreamLabels.GLOB,
-                limit);
+    void onErased(Position parcel) throws StorageFailure {
+        try (var _ = turns.take()) {
+            rememberErasure(parcel);
+            scratch.update("DELETE FROM parcels WHERE position = ?", parcel);
+            notes.remove(parcel);
+        }
     }
 
-    synchronized void onErased(Position parcel) throws StorageFailure {
-        scratch.update("DELETE FROM parcels WHERE position = ?", parcel);
-        scratch.update("DELETE FROM notes WHERE position = ?", parcel);
-        if (!parcel.isInDrop()) return;
+    private void insert(Parcel parcel, long number) throws StorageFailure {
+        List<Parcel.Letter> letters = parcel.letters();
+        scratch.update(
+                "INSERT INTO parcels VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0)",
+                parcel.position(),
+                LabelOwners.streamOf(parcel, storage),
+                parcel.label().toString(),
+                letters.getFirst().seq(),
+                letters.getLast().seq() + 1,
+                letters.stream()
+                        .filter(it -> it.digest().length == 0)
+                        .mapToLong(it -> it.seq() + 1)
+                        .max()
+                        .orElse(0),
+                number,
+                parcel.storedAt(),
+                KeyPin.toBytes(parcel.keyed()));
+    }
+
+    private List<Shown> show(Parcel parcel, long pass, Novelty novelty) throws StorageFailure {
+        Position position = parcel.position();
+        long first = parcel.letters().getFirst().seq();
+        long number = scratch.number("SELECT number FROM parcels WHERE position = ?", position);
+        Note note = notes.orBlank(position, parcel.label());
+        var shown = new ArrayList<Shown>();
+        var unpinned = new ArrayList<KeyPin>();
+        var asked = new HashMap<Position, Boolean>();
+        boolean hasRepeats = false;
+        for (Parcel.Letter letter : parcel.letters()) {
+            boolean isNew = novelty.isNew;
+            if (letter.digest().length > 0) {
+                KeyPin copy = KeyPin.of(parcel, letter);
+                if (keys.isAcknowledged(copy)) continue;
+                KeyPin original = originals.choose(copy, pass, other -> isStored(other, pass, asked));
+                if (!original.isSameCopy(copy) && !note.covers(letter.seq())) {
+                    if (!originals.isPinned(original)) unpinned.add(original);
+                    scratch.update("REPLACE INTO repeats VALUES (?, ?)", letter.digest(), position);
+                    hasRepeats = true;
+                    continue;
+                }
+                isNew = isNew && novelty.hasMetOldMail && !originals.hasRival(copy);
+            }
+            if (note.covers(letter.seq())) continue;
+            var message = new StoredMessage(parcel.label(), letter.seq(), parcel.from(), letter.data());
+            shown.add(
+                    new Shown(message, number == 0 ? 0 : number + letter.seq() - first, storage.isRemote() && !isNew));
+        }
+        keys.pin(unpinned); // Before a reader sees what follows a repeat, and acknowledges that to another run.
+        scratch.update(
+                "UPDATE parcels SET pass = ?, spent = spent OR ? WHERE position = ?",
+                pass,
+                shown.isEmpty() && !hasRepeats,
+                position);
+        return shown;
+    }
+
+    private boolean isStored(Position parcel, long pass, Map<Position, Boolean> asked) throws StorageFailure {
+        Boolean isStored = asked.get(parcel);
+        if (isStored == null)
+            isStored = hasMet(parcel, pass) || (!own.hidden().contains(parcel) && storage.holds(parcel));
+        asked.put(parcel, isStored);
+        return isStored;
+    }
+
+    private void rememberErasure(Position parcel) throws StorageFailure {
         scratch.update("REPLACE INTO erased VALUES (?, ?)", ++erasures, parcel);
         if (erasures % REMEMBERED_ERASURES != 0) return;
         scratch.update(
                 "DELETE FROM erased WHERE id <= ? AND position < ?",
                 erasures - REMEMBERED_ERASURES,
-                new Position(parcel.began() - 180, 0, 0));
+                new Position(Math.max(0, parcel.began() - 180), 0, 0));
     }
 
     private boolean wasErased(Position parcel) throws StorageFailure {
-        return parcel.isInDrop() && scratch.number("SELECT count(*) FROM erased WHERE position = ?", parcel) > 0;
+        return scratch.number("SELECT count(*) FROM erased WHERE position = ?", parcel) > 0;
     }
 
     private long number(Parcel parcel) {
@@ -186,19 +243,15 @@ final class ParcelIndex {
     private List<Row> rows(String condition, Object... values) throws StorageFailure {
         return scratch.query(
                 ROWS + condition,
-                row -> {
-                    byte[] claimed = row.getBytes(7);
-                    return new Row(
-                            position(row),
-                            row.getLong(2),
-                            row.getString(3),
-                            row.getLong(4),
-                            row.getLong(5),
-                            row.getLong(6),
-                            claimed == null ? new byte[0] : claimed,
-                            row.getLong(8),
-                            row.getLong(9));
-                },
+                row -> new Row(
+                        position(row),
+                        row.getLong(2),
+                        row.getString(3),
+                        row.getLong(4),
+                        row.getLong(5),
+                        row.getLong(6),
+                        row.getLong(7),
+                        Scratch.bytes(row, 8)),
                 values);
     }
 }

@@ -32,6 +32,12 @@ final class Scratch implements AutoCloseable {
         this.schema = List.of(schema);
     }
 
+    /** The driver gives null for an empty blob. */
+    static byte[] bytes(ResultSet row, int column) throws SQLException {
+        byte[] bytes = row.getBytes(column);
+        return bytes == null ? new byte[0] : bytes;
+    }
+
     boolean hasFailed() {
         return failure != null;
     }

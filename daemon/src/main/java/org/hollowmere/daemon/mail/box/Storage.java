@@ -26,7 +26,7 @@ public interface Storage extends AutoCloseable {
         KEYS,
         /** What a storage keeps for itself. */
         OWN,
-        /** Each lists the fingerprints of some messages that a {@link Move} has brought. They stay for ever. */
+        /** Each lists the fingerprints of some messages that a {@link Move} has brought. They stay for ever. In a file, each lists parcels of a move that was abandoned. */
         MOVED
     }
 
@@ -82,14 +82,16 @@ public interface Storage extends AutoCloseable {
     /** For good, also if a record has not been written yet. */
     void erase(List<Name> names) throws StorageFailure;
 
-    /** Erases what a failed {@link #append} may have written, unless another run has had it {@linkplain #keep kept}. */
+    /** Erases what a failed {@link #append} may have written. */
     default void retract(List<Name> names) throws StorageFailure {
         erase(names);
     }
 
-    /** Makes sure that the run which wrote a parcel cannot take it back, by a write that is still spreading. False if it is gone. */
-    default boolean keep(Position parcel) throws StorageFailure {
-        return true;
+    /** Whether a reader would still meet that parcel, or that letter of the drop. */
+    default boolean holds(Position parcel) throws StorageFailure {
+        List<Item> next =
+                list(Section.PARCELS, parcel.withCount(parcel.count() - 1)).items();
+        return !next.isEmpty() && next.getFirst().name().position().equals(parcel);
     }
 
     /** It has all that was written before the call, and not erased. What it has is durable. */

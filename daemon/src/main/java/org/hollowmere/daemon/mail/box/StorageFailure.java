@@ -40,6 +40,10 @@ public final class StorageFailure extends Exception {
         return new StorageFailure(Kind.LATE, "A message could not be stored in its time.", "Its sender is told.");
     }
 
+    public static StorageFailure offline() {
+        return new StorageFailure(Kind.UNAVAILABLE, "The mailbox is offline.", "Open it again.");
+    }
+
     public static StorageFailure congested() {
         return new StorageFailure(
                 Kind.CONGESTED,
@@ -68,6 +72,11 @@ public final class StorageFailure extends Exception {
     /** The same, of a change that is known to have had no effect. */
     public StorageFailure withNothingWritten() {
         return new StorageFailure(kind, problem, true);
+    }
+
+    /** Whether the storage has answered, and will not take it. */
+    public boolean isRefusal() {
+        return kind == Kind.OVER_QUOTA || kind == Kind.DISK_FULL || kind == Kind.REVOKED;
     }
 
     public Kind kind() {

@@ -32,9 +32,7 @@ final class Background {
         try {
             return Futures.await(result);
         } catch (IOException e) {
-            throw e.getCause() instanceof StorageFailure failure
-                    ? failure
-                    : new StorageFailure(StorageFailure.Kind.UNAVAILABLE, "The mailbox is offline.", "Open it again.");
+            throw e.getCause() instanceof StorageFailure failure ? failure : StorageFailure.offline();
         }
     }
 }

@@ -125,7 +125,9 @@ final class DropPolicy {
             if (used >= grant.quotaBytes() || upkeep > MailPolicy.upkeepBytes(grant) / 5 * (isFree ? 4 : 2))
                 return refuse(Reason.QUOTA);
             if (!MailPolicy.fits(
-                    letter, holdings, Math.min(hostQuota, holdings.bytes() + holdings.freeDisk()) / 4 * quarters))
+                    letter.size(),
+                    holdings,
+                    Math.min(hostQuota, holdings.bytes() + holdings.freeDisk()) / 4 * quarters))
                 return refuse(Reason.DISK_FULL);
             int price = isFree ? 0 : ProofOfWork.price(used, grant.quotaBytes());
             return paid >= price ? Optional.empty() : Optional.of(new Refusal(Reason.PRICE, price));

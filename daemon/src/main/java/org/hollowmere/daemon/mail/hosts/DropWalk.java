@@ -28,6 +28,8 @@ import org.hollowmere.daemon.mail.hosts.LetterFates.Fate;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
@@ -80,6 +82,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     private final HostedDrop drop;
     private final DropSecrets secrets;
     private final byte[] credential;
+    private final long startedAt = Platform.current().nanoTime();
     private final Queue<Pushed> pushed = new ArrayBlockingQueue<>(MAX_PUSHED);
     private final AtomicReference<Position> scanFrom = new AtomicReference<>(Position.START);
     private final AtomicBoolean wantsPoll = new AtomicBoolean();
@@ -148,6 +151,12 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         wantsPoll.set(true);
     }
 
+    @Override
+    public void onPollDue() {
+        drop.doubtRegistration();
+        poll();
+    }
+
     private void scanFrom(Position position) {
         scanFrom.accumulateAndGet(position, DropWalk::earlier);
     }
@@ -161,7 +170,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
             if (sink.has(news.position)) continue;
             // A scan that is due may have earlier mail.
             boolean isNext = untaken.isEmpty() && NOWHERE.equals(scanFrom.get());
-            boolean isFresh = drop.isNew(news.position, now) && age(news.position, now) < FRESH_MILLIS;
+            boolean isFresh = isNew(news.position, now) && age(news.position, now) < FRESH_MILLIS;
             Candidate letter = isNext && isFresh && news.entry != null ? open(news.entry) : null;
             if (letter != null && letter.opened != null && follows(letter, sink))
                 take(letter, false, now, sink, toWrite);
@@ -263,7 +272,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     }
 
     private void end(Scan ended) {
-        drop.openAgainAfterBreak();
+        drop.openAgainIfInDoubt();
         scan = null;
         if (ended.upTo.equals(NOWHERE) && 1000 * ended.from.began() + (ended.from.isInDrop() ? 1000 : 0) <= wholeUpTo)
             wholeUpTo = ended.beganAt - SETTLED_MILLIS;
@@ -285,12 +294,17 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
                 letter.first(),
                 letter.messages(),
                 followsGap,
-                drop.isNew(candidate.position, now)));
+                isNew(candidate.position, now)));
         letter.replyTo()
                 .flatMap(it -> drop.passes().learn(it, candidate.entry.kind() == DropFormat.PAID))
                 .ifPresent(toWrite::add);
         if (scan != null) scan.hasTaken = true;
         if (awaited.remove(candidate.position)) scanFrom(candidate.position);
+    }
+
+    private boolean isNew(Position letter, long now) {
+        return age(letter, now) + HostedDrop.CLOCK_MILLIS
+                < Futures.since(startedAt).toMillis();
     }
 
     private Candidate open(Entry entry) {
@@ -307,7 +321,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     }
 
     /** By the network's clock alone, so a host that keeps a letter longer cannot show it after its successor. */
-    private static boolean hasExpired(Position letter, long now) {
+    static boolean hasExpired(Position letter, long now) {
         return DropFormat.expiry(letter) <= Days.of(now);
     }
 

@@ -29,7 +29,7 @@ final class DropWatch implements AutoCloseable {
 
         void onMayHaveMissed();
 
-        void poll();
+        void onPollDue();
     }
 
     private record Heard(Address host, long at) {}
@@ -67,7 +67,7 @@ final class DropWatch implements AutoCloseable {
                     listener.onPushed(heardOnce.pollFirstEntry().getKey(), null);
                 if (!Futures.hasPassed(POLL_PERIOD, polledAt)) continue;
                 polledAt = Platform.current().nanoTime();
-                listener.poll();
+                listener.onPollDue();
             }
         } catch (InterruptedIOException _) {
             // The process is ending.

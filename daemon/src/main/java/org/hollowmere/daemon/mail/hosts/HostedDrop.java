@@ -14,19 +14,15 @@ import org.hollowmere.daemon.mail.drop.DropKey;
 import org.hollowmere.daemon.mail.drop.DropSecrets;
 import org.hollowmere.daemon.mail.drop.Letter;
 import org.hollowmere.daemon.mail.drop.Pass;
-import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Receipts;
-import org.hollowmere.store.platform.Futures;
-import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
-import org.hollowmere.store.record.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /** A drop, for one run of its owner's mailbox. Any thread may use it. */
 public final class HostedDrop implements Drop {
     /** By which two routers' clocks may differ. */
-    private static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
+    static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
 
     private static final long REFUSED = -1;
 
@@ -35,11 +31,11 @@ public final class HostedDrop implements Drop {
     private final DropSecrets secrets;
     private final byte[] credential;
     private final PassBook passes;
-    private final long startedAt = Platform.current().nanoTime();
 
     /** Its result is the hosts' {@code unbroken_since}. When that moves, they may have lost the registration. */
     private @Nullable CompletableFuture<Long> opening;
 
+    private boolean isInDoubt;
     private volatile boolean lacksLetter;
 
     HostedDrop(HostCalls hosts, Address caller, Seed keys, Token token) {
@@ -93,7 +89,7 @@ public final class HostedDrop implements Drop {
     }
 
     /** It does not wait. One that was shut or refused stays so. */
-    synchronized void openAgainAfterBreak() {
+    synchronized void openAgainIfInDoubt() {
         if (opening == null || (!opening.isCompletedExceptionally() && opening.getNow(REFUSED) == REFUSED)) return;
         var _ = beginOpening();
     }
@@ -101,9 +97,12 @@ public final class HostedDrop implements Drop {
     private synchronized CompletableFuture<Long> beginOpening() {
         if (opening != null
                 && (!opening.isDone()
-                        || (!opening.isCompletedExceptionally() && opening.join() == hosts.unbrokenSince())))
-            return opening;
-        CompletableFuture<Boolean> loading = Background.start(() -> passes.load(credential));
+                        || (!isInDoubt
+                                && !opening.isCompletedExceptionally()
+                                && opening.join() == hosts.unbrokenSince()))) return opening;
+        isInDoubt = false;
+        boolean hasPasses = opening != null && !opening.isCompletedExceptionally();
+        CompletableFuture<Boolean> loading = Background.start(() -> hasPasses || passes.load(credential));
         opening = Background.start(() -> {
             long since = REFUSED;
             try {
@@ -136,21 +135,18 @@ public final class HostedDrop implements Drop {
         return secrets.erasure(letter, true);
     }
 
-    /** As {@link Storage#keep}: a letter may have been read from the only host that has it. */
-    boolean keep(Position letter) throws StorageFailure {
-        RecordId id = secrets.key().letter(letter);
-        if (hosts.check(List.of(id), credential, false)
-                .where(0, it -> !it.isAbsent())
-                .assurance()
-                .isAtLeast(Assurance.CONFIRMED)) return true;
-        List<Entry> found = hosts.get(id, credential).stream().toList();
-        if (!found.isEmpty()) hosts.confirm(hosts.writeBack(found, credential).took(found));
-        return !found.isEmpty();
+    /** As {@link Storage#holds}. One host's word must not hide another copy of a message. */
+    boolean holds(Position letter) throws StorageFailure {
+        return !DropWalk.hasExpired(letter, hosts.networkTime())
+                && new LetterFates(hosts, secrets.key(), credential)
+                                .of(List.of(letter), _ -> false)
+                                .get(letter)
+                        == LetterFates.Fate.HELD;
     }
 
-    boolean isNew(Position letter, long networkTime) {
-        return 1000 * letter.began() - CLOCK_MILLIS
-                > networkTime - Futures.since(startedAt).toMillis();
+    /** Another router may have shut it. The next opening or scan registers it again. */
+    synchronized void doubtRegistration() {
+        isInDoubt = true;
     }
 
     PassBook passes() {

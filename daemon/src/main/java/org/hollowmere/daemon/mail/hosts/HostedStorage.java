@@ -80,16 +80,12 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
         quotaBytes = token.quotaBytes();
     }
 
-    /** What that storage's unread mail would count against a token's quota. */
-    public static long roomNeededFor(Storage other) throws StorageFailure {
-        long[] bytes = {0};
-        other.forEachPage(
-                Section.PARCELS,
-                items -> items.forEach(item -> bytes[0] += item.body().length
-                        + MailFormat.SEALING_BYTES
-                        + MailFormat.HEADER_BYTES
-                        + MailFormat.ROW_BYTES));
-        return bytes[0];
+    @Override
+    public void requireRoomFor(long parcels, long bytes) throws StorageFailure {
+        long charge = bytes + parcels * (MailFormat.SEALING_BYTES + MailFormat.HEADER_BYTES + MailFormat.ROW_BYTES);
+        var name = new Name(
+                Section.MOVED, new Position(1, Platform.current().random().nextLong(), 1));
+        put(List.of(sealer.seal(new Item(name, charge, new byte[0]))));
     }
 
     /** As {@link Move#copy}. */
@@ -213,6 +209,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     @Override
     public void forgetWhatIsKnown() {
         caches.values().forEach(SectionCache::clear);
+        drop.doubtRegistration();
     }
 
     /** It takes all its time, since the line may only be slow. A {@link #probe} tells whether the hosts are there. */
@@ -262,7 +259,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
         for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
-    /** A parcel gets no tombstone, which would outrank another run's keeping it. A floor erases the void in the end. */
+    /** A parcel gets no tombstone, which would outrank its being kept. A floor erases the void in the end. */
     @Override
     public void retract(List<Name> names) throws StorageFailure {
         put(names.stream()
@@ -274,19 +271,8 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     }
 
     @Override
-    public boolean keep(Position parcel) throws StorageFailure {
-        if (parcel.isInDrop()) return drop.keep(parcel);
-        List<Item> items =
-                list(Section.PARCELS, parcel.withCount(parcel.count() - 1)).items();
-        if (items.isEmpty() || !items.getFirst().name().position().equals(parcel)) return false;
-        if (items.getFirst().version() == KEPT) return true;
-        var kept = new Item(items.getFirst().name(), KEPT, items.getFirst().body());
-        List<Entry> entries = List.of(sealer.seal(kept));
-        Receipts receipts = hosts.write(entries);
-        hosts.confirm(receipts.took(entries));
-        if (!receipts.deleted(0).standings().isEmpty()) return false;
-        cache(Section.PARCELS).onReplaced(kept);
-        return true;
+    public boolean holds(Position parcel) throws StorageFailure {
+        return parcel.isInDrop() ? drop.holds(parcel) : Move.Hosts.super.holds(parcel);
     }
 
     @Override

@@ -166,6 +166,11 @@ public final class MailFormat implements Format {
         return idOf(boxOf(owner, CLOSING.section(), RecordType.SEALED), CLOSING.position());
     }
 
+    /** Whether a verified, sealed record announces a move of as many bytes as its version says. */
+    static boolean announcesMove(Entry entry) {
+        return entry.version() > 0 && entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1] == Section.MOVED.ordinal();
+    }
+
     static Position positionOf(RecordId id) {
         var bytes = ByteBuffer.wrap(id.reveal(), RecordId.SIZE - Position.SIZE, Position.SIZE);
         return new Position(Integer.toUnsignedLong(bytes.getInt()), bytes.getLong(), bytes.getLong());

@@ -89,6 +89,8 @@ public final class MailPolicy implements Policy {
         Grant grant = MailFormat.grantOf(entry);
         Admission upkeep = holdings -> forUpkeep(entry, grant, holdings);
         if (entry.kind() != RecordType.SEALED.ordinal()) return upkeep;
+        if (MailFormat.announcesMove(entry))
+            return holdings -> forNewMail(Math.min(entry.version(), Long.MAX_VALUE / 2), grant, holdings);
         RecordId closing = MailFormat.closingOf(entry);
         try {
             // Whatever a router's clock says, a closing is of the past, and no mail is taken that one would exclude.
@@ -101,7 +103,7 @@ public final class MailPolicy implements Policy {
                     () -> Platform.current().nanoTime() - due.nanoTime > 0,
                     holdings -> due.time <= holdings.holding(closing).version()
                             ? refuse(Reason.WRONG_DATE)
-                            : forNewMail(entry, grant, holdings));
+                            : forNewMail(entry.size(), grant, holdings));
         } catch (IOException _) {
             return Admission.refusing(Reason.CATCHING_UP);
         }
@@ -153,19 +155,19 @@ public final class MailPolicy implements Policy {
         }
     }
 
-    private Optional<Refusal> forNewMail(Entry entry, Grant grant, Holdings holdings) throws IOException {
+    private Optional<Refusal> forNewMail(long bytes, Grant grant, Holdings holdings) throws IOException {
         if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
-        if (holdings.bytesOf(MailFormat.account(grant.tenant(), true)) + entry.size() > grant.quotaBytes()
+        if (holdings.bytesOf(MailFormat.account(grant.tenant(), true)) + bytes > grant.quotaBytes()
                 || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepBytes(grant) / 2) {
             return refuse(Reason.QUOTA);
         }
-        return fits(entry, holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
+        return fits(bytes, holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
     }
 
     /** Another host can make up records for drops that no tenant has. Those keep out no mail while the disk has room. */
-    static boolean fits(Entry entry, Holdings holdings, long limit) throws IOException {
-        return holdings.bytes() - holdings.bytesOf(DropFormat.NO_TENANT) + entry.size() <= limit
-                && entry.size() + KEPT_FREE_BYTES <= holdings.freeDisk();
+    static boolean fits(long bytes, Holdings holdings, long limit) throws IOException {
+        return holdings.bytes() - holdings.bytesOf(DropFormat.NO_TENANT) + bytes <= limit
+                && bytes + KEPT_FREE_BYTES <= holdings.freeDisk();
     }
 
     /** A reader also writes back mail that only one host has. */
@@ -194,8 +196,10 @@ public final class MailPolicy implements Policy {
 
     /** What a tenant's records may take once all its mail has been read. */
     private static long burdenOf(Grant grant, Holdings holdings) {
-        return UPKEEP_PER_MAIL * holdings.bytesOf(MailFormat.account(grant.tenant(), true))
-                + holdings.bytesOf(MailFormat.account(grant.tenant(), false));
+        long mail = holdings.bytesOf(MailFormat.account(grant.tenant(), true))
+                + holdings.bytesOf(DropPolicy.account(grant, DropFormat.PAID))
+                + holdings.bytesOf(DropPolicy.account(grant, DropFormat.FREE));
+        return UPKEEP_PER_MAIL * mail + holdings.bytesOf(MailFormat.account(grant.tenant(), false));
     }
 
     @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})

@@ -12,11 +12,12 @@ import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Page;
 import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.daemon.mail.box.Turns;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write-through cache of the oldest records of one section, in memory. While the mailbox has one router, all that changes
- * passes through here, so a reader that comes back need fetch nothing. When it is full, the newest records make way.
+ * A write-through cache of the oldest records of one section, in memory. Another router may change the section
+ * unnoticed, so it is cleared for each new reader. When it is full, the newest records make way.
  */
 final class SectionCache {
     private static final Position END = new Position(0xffff_ffffL, -1, -1);
@@ -30,7 +31,7 @@ final class SectionCache {
     /** The bytes that all of a router's caches may still take. */
     private final AtomicLong room;
 
-    private final Object fetching = new Object();
+    private final Turns fetching = new Turns();
     private final NavigableMap<Position, Item> items = new TreeMap<>();
     /** It has every record up to here. */
     private Position wholeUpTo = Position.START;
@@ -47,7 +48,7 @@ final class SectionCache {
     Page list(Position after, Source source) throws StorageFailure {
         Page cached = find(after);
         if (cached != null) return cached;
-        synchronized (fetching) {
+        try (var _ = fetching.take()) {
             cached = find(after);
             if (cached != null) return cached;
             beginFetch();
@@ -71,11 +72,6 @@ final class SectionCache {
             remove(items.lastKey());
             dropAfter(items.isEmpty() ? Position.START : items.lastKey());
         }
-    }
-
-    /** Unless it has been erased meanwhile. */
-    synchronized void onReplaced(Item item) {
-        if (items.containsKey(item.name().position())) onWritten(item);
     }
 
     synchronized void onErased(Position position) {

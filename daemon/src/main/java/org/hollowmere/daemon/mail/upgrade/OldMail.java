@@ -73,7 +73,7 @@ public final class OldMail {
             }
         } catch (SQLException e) {
             throw isDamage(e)
-                    ? OneCopyStorage.damaged(file, String.valueOf(e.getMessage()), "")
+                    ? OneCopyStorage.damaged(file, String.valueOf(e.getMessage()), OneCopyStorage.SALVAGE)
                     : cannotConvert(file, e);
         } catch (IOException e) {
             throw cannotConvert(file, e);
@@ -104,7 +104,7 @@ public final class OldMail {
         try (var statement = database.createStatement();
                 ResultSet row = statement.executeQuery("PRAGMA quick_check(1)")) {
             if (!row.next() || !"ok".equals(row.getString(1)))
-                throw OneCopyStorage.damaged(file, "it fails SQLite's check", "");
+                throw OneCopyStorage.damaged(file, "it fails SQLite's check", OneCopyStorage.SALVAGE);
         }
     }
 
@@ -152,22 +152,27 @@ public final class OldMail {
     }
 
     private StoredMessage message(ResultSet row) throws SQLException, StorageFailure {
-        Object label = label(row.getObject("stream"));
-        byte[] sender = row.getBytes("sender");
-        byte[] data = row.getBytes("data");
-        long seq = row.getLong("seq");
-        if (label != null
-                && data != null
-                && sender != null
-                && sender.length == Address.SIZE
-                && crc(label.toString().getBytes(StandardCharsets.UTF_8), Bytes.of(seq), sender, data)
-                        == row.getLong("checksum")) {
-            return new StoredMessage(label, seq, new Address(sender), data);
-        }
+        StoredMessage message = verified(
+                row.getObject("stream"),
+                row.getLong("seq"),
+                row.getBytes("sender"),
+                row.getLong("checksum"),
+                row.getBytes("data"));
+        if (message != null) return message;
         long id = row.getLong("id");
         throw giveUp(
                 "the checksum of the message with id " + id + " is wrong",
                 "REINDEX; DELETE FROM letters WHERE id = " + id);
+    }
+
+    /** From the columns of a letter. Null unless its checksum is right. */
+    static @Nullable StoredMessage verified(
+            @Nullable Object stream, long seq, byte @Nullable [] sender, long checksum, byte @Nullable [] data) {
+        Object label = label(stream);
+        if (label == null || data == null || sender == null || sender.length != Address.SIZE) return null;
+        return crc(label.toString().getBytes(StandardCharsets.UTF_8), Bytes.of(seq), sender, data) == checksum
+                ? new StoredMessage(label, seq, new Address(sender), data)
+                : null;
     }
 
     private StoredAt storedAt() throws SQLException {
@@ -206,7 +211,8 @@ public final class OldMail {
         return OneCopyStorage.damaged(
                 file,
                 what,
-                " Or give up only that, with: sqlite3 " + file + " 'PRAGMA secure_delete = ON; " + command + "'");
+                " Or give up only that, with: sqlite3 " + file + " 'PRAGMA secure_delete = ON; " + command + "'."
+                        + OneCopyStorage.SALVAGE);
     }
 
     /** A number is stored as a BLOB of its digits. */
@@ -240,7 +246,7 @@ public final class OldMail {
                 "It has been left as it is. Its disk needs free space for a second copy.");
     }
 
-    private static Connection connect(Path file, String options) throws SQLException {
+    static Connection connect(Path file, String options) throws SQLException {
         return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString() + options, new Properties());
     }
 }
