@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.text.Normalizer;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -15,10 +14,16 @@ import org.hollowmere.store.sql.Database;
 record AddressBook(Database database) {
     private static final String STRANGER = "stranger-";
     private static final Pattern NAME = Pattern.compile("#?[\\p{L}\\p{Nd}][\\p{L}\\p{M}\\p{Nd}._-]{0,31}");
-    private static final String SELECT =
-            "SELECT id, key, coalesce(name, '" + STRANGER + "' || id) AS shown, card, blocked FROM contact ";
+    private static final String SELECT = "SELECT id, key, coalesce(name, iif(instr(key, '/'), '#', '') || '" + STRANGER
+            + "' || id) AS shown, card, blocked FROM contact ";
 
-    private static final String UNSOLICITED = "name IS NULL AND contact.id NOT IN (SELECT person FROM delivery)";
+    private static final String UNSOLICITED = "name IS NULL AND NOT solicited";
+
+    /** No spelling of a valid name is longer. Normalising takes time in the square of the length. */
+    private static final int LONGEST_SPELLING = 256;
+
+    /** What a part of a file counts for, besides its content. */
+    private static final int PART_ROW_BYTES = 64;
 
     /** What a contact or a message counts for, besides its content. */
     static final int ROW_BYTES = 4096;
@@ -27,16 +32,18 @@ record AddressBook(Database database) {
         return contact.name().startsWith(STRANGER);
     }
 
-    static String normalise(String name) {
+    private static String normalise(String name) {
         return Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     }
 
-    /** Of a name that is normalised. */
-    static boolean isValid(String name, boolean ofGroup) {
-        return NAME.matcher(name).matches()
-                && name.startsWith("#") == ofGroup
-                && !name.startsWith(STRANGER)
-                && !name.equals("you");
+    /** Normalised. Empty if it cannot be a name, or could pass for one that the chat gives. */
+    static Optional<String> validName(String typed, boolean ofGroup) {
+        if (typed.length() > LONGEST_SPELLING) return Optional.empty();
+        return Optional.of(normalise(typed))
+                .filter(name -> NAME.matcher(name).matches()
+                        && name.startsWith("#") == ofGroup
+                        && !name.startsWith(STRANGER, ofGroup ? 1 : 0)
+                        && !name.equals("you"));
     }
 
     Optional<Card> ownCard() throws IOException {
@@ -75,9 +82,10 @@ record AddressBook(Database database) {
         return database.number(
                 "WITH them AS (SELECT id FROM contact WHERE " + UNSOLICITED
                         + ") SELECT ?1 * (SELECT count(*) FROM them)"
-                        + " + total(?1 + octet_length(text) + (SELECT total(length(data)) FROM part WHERE part.message = message.id))"
+                        + " + total(?1 + octet_length(text) + (SELECT total(?2 + length(data)) FROM part WHERE part.message = message.id))"
                         + " FROM message WHERE sender IN them",
-                ROW_BYTES);
+                ROW_BYTES,
+                PART_ROW_BYTES);
     }
 
     /** Adds it without a name, unless it is known. */
@@ -93,7 +101,8 @@ record AddressBook(Database database) {
     /** Under the wanted name, or with a number after it if that is taken. */
     Contact addGroup(String key, String wanted) throws IOException {
         String name = wanted;
-        for (int number = 2; named(name).isPresent(); number++) name = wanted + "-" + number;
+        for (int number = 2; database.number("SELECT 1 FROM contact WHERE name = ?", name) == 1; number++)
+            name = wanted + "-" + number;
         return rename(meet(key), name);
     }
 
@@ -110,31 +119,21 @@ record AddressBook(Database database) {
         database.update("UPDATE contact SET blocked = ? WHERE id = ?", blocked, contact.id());
     }
 
-    /** The others. A group that we are no longer in has none. */
-    List<Contact> members(Contact group) throws IOException {
+    void markSolicited(Contact person) throws IOException {
+        database.update("UPDATE contact SET solicited = 1 WHERE id = ?", person.id());
+    }
+
+    /** See {@link Groups#members}. */
+    List<Contact> listedIn(Contact group) throws IOException {
         return database.query(
                 SELECT + "WHERE id IN (SELECT person FROM member WHERE of_group = ?) ORDER BY shown",
                 AddressBook::read,
                 group.id());
     }
 
-    boolean isMember(Contact group, Contact person) throws IOException {
-        return database.number("SELECT 1 FROM member WHERE of_group = ? AND person = ?", group.id(), person.id()) == 1;
-    }
-
-    void setMembers(Contact group, Collection<Contact> people) throws IOException {
-        database.update("DELETE FROM member WHERE of_group = ?", group.id());
-        for (Contact person : people)
-            database.update("INSERT OR IGNORE INTO member VALUES (?, ?)", group.id(), person.id());
-    }
-
-    void removeMember(Contact group, Contact person) throws IOException {
-        database.update("DELETE FROM member WHERE of_group = ? AND person = ?", group.id(), person.id());
-    }
-
     /** Someone who is blocked, is in a group, or has written to one, stays as a stranger. */
     void forget(Contact contact) throws IOException {
-        database.update("UPDATE contact SET name = NULL WHERE id = ?", contact.id());
+        database.update("UPDATE contact SET name = NULL, solicited = 0 WHERE id = ?", contact.id());
         database.update(
                 "DELETE FROM contact WHERE id = ?1 AND NOT blocked AND NOT EXISTS (SELECT 1 FROM member WHERE person = ?1)"
                         + " AND NOT EXISTS (SELECT 1 FROM message WHERE sender = ?1)"

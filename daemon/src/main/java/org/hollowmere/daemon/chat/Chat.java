@@ -140,16 +140,28 @@ public final class Chat {
         if (session != null) session.sender.sendWaiting();
     }
 
-    private void report(Problem mistake) throws Problem {
-        if (!screen.isInteractive()) throw mistake;
-        screen.show(mistake.what() + " " + mistake.hint());
+    private void report(Problem mistake) throws IOException, Problem {
+        if (screen.isInteractive()) screen.show(mistake.what() + " " + mistake.hint());
+        else if (!hasWritten()) throw mistake;
+        else
+            throw new Problem(
+                    mistake.what(),
+                    (mistake.hint() + " The lines before it were carried out. " + describeWaiting()).strip());
+    }
+
+    private boolean hasWritten() throws IOException {
+        return file.outbox.lastMessage() > lastOfEarlierRuns;
     }
 
     private void showUnread() throws IOException, Problem {
         if (!screen.showsMail()) return;
-        for (var page = file.history.unread(PAGE); !page.isEmpty(); page = file.history.unread(PAGE)) {
-            for (History.Message message : page) screen.show(screen.layOut(transcript.describe(message)));
-            file.history.markReadThrough(page.getLast());
+        while (true) {
+            List<History.Message> page = file.history.unread(PAGE);
+            if (page.isEmpty()) return;
+            for (History.Message message : page) screen.show(screen.layOut(transcript.describeNew(message)));
+            file.database.transaction(() -> {
+                for (History.Message message : page) file.history.markRead(message);
+            });
             shown += page.size();
         }
     }
@@ -158,10 +170,10 @@ public final class Chat {
     private void endIfDone() throws IOException, Problem {
         if (!inputEnded) return;
         if (offline != null) throw new Problem(offline.what(), (offline.hint() + " " + describeWaiting()).strip());
-        if (session == null || !session.sender.hasTriedAll()) return;
-        // A script that failed for an earlier run's message would be run again, and double its own.
-        boolean hasWritten = file.outbox.lastMessage() > lastOfEarlierRuns;
-        if (file.outbox.hasWaitingAfter(hasWritten ? lastOfEarlierRuns : 0))
+        if (session == null || (screen.showsMail() && !session.sender.hasTriedAll())) return;
+        // A script that failed for an earlier run's message would be run again, and double its own, or miss its mail.
+        boolean hasOwnErrand = hasWritten() || errand.count > 0 || !screen.showsMail();
+        if (file.outbox.hasWaitingAfter(hasOwnErrand ? lastOfEarlierRuns : 0))
             loop.post(() -> {
                 throw new Problem("Not everything has been stored.", describeWaiting());
             });
@@ -192,7 +204,7 @@ public final class Chat {
             file.book.setOwnCard(card);
             if (offline != null) screen.show("Online.");
             offline = null;
-            var opened = new Sender(file, router, loop, this);
+            var opened = new Sender(file, router::send, loop::after, this);
             session = new Session(router, opened, new Inbox(file));
             if (known.isEmpty()) begin();
             opened.sendWaiting();

@@ -5,14 +5,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.sql.Database;
 
 /** One person's address book, history and outbox, in an SQLite file that one program has open at a time. */
 final class ChatFile implements Closeable {
-    private static final int VERSION = 1;
-    private static final List<String> SCHEMA = List.of(
+    private static final int VERSION = 2;
+    private static final List<String> VERSION_1 = List.of(
             "CREATE TABLE owner (card TEXT NOT NULL, address TEXT NOT NULL)",
             "CREATE TABLE contact (id INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, name TEXT UNIQUE,"
                     + " card TEXT, blocked INTEGER NOT NULL DEFAULT 0)",
@@ -30,17 +31,45 @@ final class ChatFile implements Closeable {
                     + " parts_stored INTEGER NOT NULL DEFAULT 0, until INTEGER, PRIMARY KEY (message, person))",
             "CREATE INDEX delivery_by_state ON delivery (state, person, message)");
 
+    /** A new file is made by both lists in turn. */
+    private static final List<String> TO_VERSION_2 = List.of(
+            "ALTER TABLE contact ADD COLUMN solicited INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE contact ADD COLUMN last_number INTEGER",
+            "ALTER TABLE contact ADD COLUMN lineage BLOB",
+            "ALTER TABLE contact ADD COLUMN invitation INTEGER",
+            "ALTER TABLE member ADD COLUMN invitation INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE message ADD COLUMN number INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE message ADD COLUMN place INTEGER",
+            "ALTER TABLE delivery ADD COLUMN number INTEGER NOT NULL DEFAULT 0",
+            "UPDATE contact SET solicited = 1 WHERE id IN (SELECT person FROM delivery)",
+            "UPDATE contact SET invitation = 0 WHERE id IN (SELECT of_group FROM member)",
+            "DROP INDEX message_by_sender",
+            "CREATE INDEX message_by_sender ON message (sender, number)",
+            "CREATE INDEX message_by_group ON message (contact, group_key)",
+            "CREATE INDEX delivery_by_number ON delivery (person, number) WHERE state != 'RECEIVED'",
+            "CREATE TABLE seen (person INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL,"
+                    + " post TEXT NOT NULL, changed INTEGER NOT NULL)",
+            "CREATE INDEX seen_by_person ON seen (person)",
+            "CREATE TABLE tombstone (hash BLOB PRIMARY KEY, contact INTEGER NOT NULL, last_day INTEGER NOT NULL)",
+            "CREATE INDEX tombstone_by_contact ON tombstone (contact)");
+
     final Database database;
     final AddressBook book;
     final History history;
     final Outbox outbox;
+    final Receipts receipts;
+    final Tombstones tombstones;
+    final Groups groups;
     private final Closeable lock;
 
     private ChatFile(Database database, Closeable lock, InstantSource clock) {
         this.database = database;
         this.lock = lock;
         book = new AddressBook(database);
-        history = new History(database, clock);
+        tombstones = new Tombstones(database, clock);
+        groups = new Groups(database, book, tombstones);
+        history = new History(database, clock, tombstones);
+        receipts = new Receipts(database);
         outbox = new Outbox(database, clock);
     }
 
@@ -48,12 +77,27 @@ final class ChatFile implements Closeable {
         PrivateFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
         Closeable lock = LockFile.tryLock(file.resolveSibling(file.getFileName() + ".lock"))
                 .orElseThrow(() -> new IOException("another chat has it open"));
+        Closeable opened = lock;
         try {
-            return new ChatFile(Database.open(file, VERSION, SCHEMA), lock, clock);
+            int version = Database.versionAmong(file, VERSION, 1);
+            List<String> schema =
+                    Stream.concat(VERSION_1.stream(), TO_VERSION_2.stream()).toList();
+            var chat = new ChatFile(Database.open(file, version, schema), lock, clock);
+            opened = chat;
+            if (version == 1) chat.upgrade();
+            chat.tombstones.expire();
+            return chat;
         } catch (IOException e) {
-            lock.close();
+            opened.close();
             throw e;
         }
+    }
+
+    private void upgrade() throws IOException {
+        database.transaction(() -> {
+            for (String command : TO_VERSION_2) database.update(command);
+            database.update("PRAGMA user_version = " + VERSION);
+        });
     }
 
     @Override

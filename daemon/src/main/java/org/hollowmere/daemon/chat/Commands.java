@@ -7,6 +7,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -218,11 +219,19 @@ final class Commands {
     }
 
     private void forget(Contact contact) throws IOException, Problem {
-        if (!file.book.members(contact).isEmpty())
+        if (!file.groups.members(contact).isEmpty())
             throw new Problem(
                     "You are still in " + contact.name() + ".", "/leave it first, and wait until that is stored.");
+        List<History.Message> untold = file.history.unconfirmedChanges(contact);
+        if (!untold.isEmpty())
+            throw new Problem(
+                    "Not every member of " + contact.name() + " has been told of your change, so nothing was erased.",
+                    "Wait until [%1$d] is stored, or give that up with /delete %1$d."
+                            .formatted(untold.getFirst().id()));
         file.database.transaction(() -> {
             file.history.eraseAll(contact);
+            file.receipts.forget(contact);
+            file.groups.forget(contact);
             file.book.forget(contact);
         });
         if (chosen != null && chosen.id() == contact.id()) setChosen(null);
@@ -236,9 +245,15 @@ final class Commands {
     }
 
     private void delete(History.Message message) throws IOException, Problem {
+        boolean wasUntold = file.history
+                .unconfirmedChanges(file.book.get(message.contact()))
+                .contains(message);
         file.database.transaction(() -> file.history.erase(message));
         actions.onErased();
         screen.show("Erased [" + message.id() + "] here. A copy that has left cannot be called back.");
+        if (wasUntold)
+            screen.show(
+                    "The change stands here, but members who have not had it will write to the same people as before.");
     }
 
     private void attach(Contact to, Path path) throws IOException, Problem {
@@ -283,11 +298,10 @@ final class Commands {
     }
 
     private static String validName(String typed, boolean ofGroup) throws Problem {
-        String name = AddressBook.normalise(typed);
-        if (AddressBook.isValid(name, ofGroup)) return name;
-        throw new Problem(
-                "That cannot be a " + (ofGroup ? "group's" : "person's") + " name.",
-                "Use one word of up to 32 letters, digits, dots and dashes. A group's begins with #.");
+        return AddressBook.validName(typed, ofGroup)
+                .orElseThrow(() -> new Problem(
+                        "That cannot be a " + (ofGroup ? "group's" : "person's") + " name.",
+                        "Use one word of up to 32 letters, digits, dots and dashes. A group's begins with #."));
     }
 
     private static long number(String text) throws Problem {

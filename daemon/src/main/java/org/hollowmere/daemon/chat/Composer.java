@@ -4,30 +4,30 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.hollowmere.daemon.chat.MemberList.Member;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.attachment.FileChanged;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Platform;
 
 /** Puts a new message in the history, and in the outbox once for each recipient, all in one commit. */
 record Composer(ChatFile file) {
-    static final long MAX_FILE_BYTES = (long) Post.MAX_PARTS * Post.PART_BYTES;
-
-    private static final List<byte[]> NO_DATA = List.of(new byte[0]);
-
     static void checkLength(long fileBytes) throws Problem {
-        if (fileBytes > MAX_FILE_BYTES)
-            throw new Problem("A file may have " + (MAX_FILE_BYTES >> 20) + " MiB at most.", "Send it in pieces.");
+        if (fileBytes > Post.MAX_FILE_BYTES)
+            throw new Problem("A file may have " + (Post.MAX_FILE_BYTES >> 20) + " MiB at most.", "Send it in pieces.");
     }
 
     void text(Contact to, String text) throws IOException, Problem {
         if (text.getBytes(StandardCharsets.UTF_8).length > Post.MAX_TEXT_BYTES)
             throw new Problem("A text may have " + Text.size(Post.MAX_TEXT_BYTES) + " at most.", "Send it as a file.");
         List<Contact> recipients = recipients(to);
-        file.database.transaction(() -> queue(to, recipients, Post.Kind.TEXT, text, NO_DATA));
+        file.database.transaction(() -> queue(to, recipients, Post.Kind.TEXT, text, List.of(new byte[0])));
     }
 
     void attach(Contact to, Attachment attachment) throws IOException, Problem {
@@ -47,31 +47,63 @@ record Composer(ChatFile file) {
     void setMembers(String name, Set<Contact> members) throws IOException, Problem {
         Card self = file.book.ownCard().orElseThrow();
         Optional<Contact> known = file.book.named(name);
-        if (known.isPresent() && !Contact.isFounder(self.address(), known.get().key()))
+        if (known.isPresent() && !file.groups.isOurs(known.get()))
             throw new Problem(
                     "Only the founder of " + name + " can change its members.", "Ask them, or found another group.");
-        if (members.size() >= Post.MAX_MEMBERS)
-            throw new Problem("A group has " + Post.MAX_MEMBERS + " members at most, with you.", "Name fewer.");
+        if (members.size() >= MemberList.MAX_MEMBERS)
+            throw new Problem("A group has " + MemberList.MAX_MEMBERS + " members at most, with you.", "Name fewer.");
         var cards = new ArrayList<>(List.of(self));
         for (Contact member : members) cards.add(cardOf(member));
 
         file.database.transaction(() -> {
             Contact group =
                     known.isPresent() ? known.get() : file.book.addGroup(self.address() + "/" + Post.newId(), name);
-            var leftOut = new ArrayList<>(file.book.members(group));
+            MemberList old = file.groups.current(group);
+            List<Long> lineage = successorOf(old);
+            var invited = new ArrayList<Member>();
+            for (Card card : cards)
+                invited.add(new Member(
+                        card, old.find(card.address()).map(Member::invitation).orElse(lineage.getFirst())));
+            var leftOut = new ArrayList<>(file.book.listedIn(group));
             leftOut.removeAll(members);
-            file.book.setMembers(group, members);
-            if (!leftOut.isEmpty()) queue(group, leftOut, Post.Kind.MEMBERS, name, List.of(Post.writeCards(List.of())));
-            queue(group, members, Post.Kind.MEMBERS, name, List.of(Post.writeCards(cards)));
+            queue(group, leftOut, Post.Kind.MEMBERS, name, List.of(new MemberList(lineage, List.of()).toBytes()));
+            announce(group, name, new MemberList(lineage, invited));
         });
     }
 
+    /** Within a transaction. For members of a group of ours who may not have heard that someone has left. */
+    void repeatMembers(Contact group) throws IOException {
+        MemberList list = file.groups.current(group);
+        announce(
+                group,
+                file.history.lastNameSent(group).orElse("#group"),
+                new MemberList(successorOf(list), list.members()));
+    }
+
+    /** The founder is told even after leaving, since only they know everyone who has been added. */
     void leave(Contact group) throws IOException, Problem {
-        List<Contact> members = recipients(group);
+        long invitation = file.groups
+                .ownInvitation(group)
+                .orElseThrow(() -> new Problem("You are not in " + group.name() + ".", "/forget erases it."));
+        var told = new LinkedHashSet<>(file.groups.members(group));
+        if (!file.groups.isOurs(group))
+            file.book.withKey(group.founder()).filter(it -> it.card() != null).ifPresent(told::add);
+        var leave = new Leave(invitation, file.groups.current(group).id());
         file.database.transaction(() -> {
-            queue(group, members, Post.Kind.LEAVE, "", NO_DATA);
-            file.book.setMembers(group, List.of());
+            queue(group, told, Post.Kind.LEAVE, "", List.of(leave.toBytes()));
+            file.groups.leave(group, invitation);
         });
+    }
+
+    private void announce(Contact group, String name, MemberList list) throws IOException {
+        file.groups.set(group, list);
+        queue(group, file.book.listedIn(group), Post.Kind.MEMBERS, name, List.of(list.toBytes()));
+    }
+
+    private static List<Long> successorOf(MemberList list) {
+        return Stream.concat(Stream.of(Platform.current().random().nextLong()), list.lineage().stream())
+                .limit(MemberList.MAX_LINEAGE)
+                .toList();
     }
 
     static Card cardOf(Contact person) throws Problem {
@@ -83,7 +115,7 @@ record Composer(ChatFile file) {
     }
 
     private List<Contact> recipients(Contact to) throws IOException, Problem {
-        List<Contact> people = to.isGroup() ? file.book.members(to) : List.of(to);
+        List<Contact> people = to.isGroup() ? file.groups.members(to) : List.of(to);
         if (people.isEmpty())
             throw new Problem("Nobody is in " + to.name() + " with you.", "Its founder can add members.");
         for (Contact person : people) cardOf(person);
@@ -92,12 +124,19 @@ record Composer(ChatFile file) {
 
     private void queue(Contact to, Collection<Contact> recipients, Post.Kind kind, String text, List<byte[]> parts)
             throws IOException {
+        if (recipients.isEmpty()) return;
         String id = Post.newId();
         String group = to.isGroup() ? to.key() : "";
         for (int part = 0; part < parts.size(); part++)
             file.history.add(
-                    to, History.SELF, new Post(id, kind, group, "", text, part, parts.size(), parts.get(part)));
+                    to,
+                    History.SELF,
+                    new Post(id, kind, group, Post.NO_NUMBER, List.of(), text, part, parts.size(), parts.get(part)));
         History.Message message = file.history.find(History.SELF, id).orElseThrow();
-        for (Contact person : recipients) file.outbox.add(message, person);
+        for (Contact person : recipients) {
+            file.outbox.add(message, person);
+            // Leaving is the way to be rid of a stranger's group, so it must not lift their quota.
+            if (kind != Post.Kind.LEAVE) file.book.markSolicited(person);
+        }
     }
 }

@@ -14,6 +14,11 @@ record Contact(long id, String key, String name, @Nullable Card card, boolean bl
         return key.contains("/");
     }
 
+    /** The address of a group's founder. */
+    String founder() {
+        return key.substring(0, key.indexOf('/'));
+    }
+
     static boolean isFounder(String address, String groupKey) {
         return groupKey.startsWith(address + "/");
     }

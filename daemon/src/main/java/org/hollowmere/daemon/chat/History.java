@@ -10,12 +10,19 @@ import java.util.Optional;
 import org.hollowmere.store.sql.Database;
 
 /** The messages that were written or received here, with their files. */
-record History(Database database, InstantSource clock) {
+record History(Database database, InstantSource clock, Tombstones tombstones) {
     /** The sender of our own messages. */
     static final long SELF = 0;
 
     private static final String SELECT =
-            "SELECT id, contact, sender, post, kind, group_key, text, parts, time, whole, follows_gap FROM message ";
+            "SELECT id, contact, sender, post, kind, group_key, text, parts, time, whole, follows_gap, number FROM message ";
+
+    /** A message that came late has the place of the next that its sender wrote. */
+    private static final String PLACE = "coalesce(place, id)";
+
+    /** Numbers further apart are from two machines, whose order is unknown. */
+    private static final String WRITTEN_LATER =
+            "FROM message WHERE sender = ?1 AND ?2 > 0 AND number BETWEEN ?2 + 1 AND ?2 + 1000000 ";
 
     /**
      * @param contact the person or group under which it is filed
@@ -32,7 +39,8 @@ record History(Database database, InstantSource clock) {
             int parts,
             Instant time,
             boolean whole,
-            boolean followsGap) {}
+            boolean followsGap,
+            long number) {}
 
     Optional<Message> get(long id) throws IOException {
         return database.first(SELECT + "WHERE id = ?", History::read, id);
@@ -44,32 +52,49 @@ record History(Database database, InstantSource clock) {
 
     /** The oldest first. */
     List<Message> last(Contact contact, long count) throws IOException {
-        return database.query(SELECT + "WHERE contact = ? ORDER BY id DESC LIMIT ?", History::read, contact.id(), count)
+        return database.query(
+                        SELECT + "WHERE contact = ? ORDER BY " + PLACE + " DESC, number DESC LIMIT ?",
+                        History::read,
+                        contact.id(),
+                        count)
                 .reversed();
     }
 
     List<Message> unread(int limit) throws IOException {
-        return database.query(SELECT + "WHERE unread ORDER BY id LIMIT ?", History::read, limit);
+        return database.query(SELECT + "WHERE unread ORDER BY " + PLACE + ", number LIMIT ?", History::read, limit);
     }
 
-    void markReadThrough(Message message) throws IOException {
-        database.update("UPDATE message SET unread = 0 WHERE unread AND id <= ?", message.id);
+    void markRead(Message message) throws IOException {
+        database.update("UPDATE message SET unread = 0 WHERE id = ?", message.id);
     }
 
-    String lastPostFrom(Contact person) throws IOException {
+    /** What we last called a group of ours to its members. */
+    Optional<String> lastNameSent(Contact group) throws IOException {
         return database.first(
-                        "SELECT post FROM message WHERE sender = ? AND whole ORDER BY id DESC LIMIT 1",
-                        row -> row.getString(1),
-                        person.id())
-                .orElse("");
+                "SELECT text FROM message WHERE contact = ? AND sender = ? AND kind = ? ORDER BY id DESC LIMIT 1",
+                row -> row.getString(1),
+                group.id(),
+                SELF,
+                Post.Kind.MEMBERS.ordinal());
+    }
+
+    /** Our changes to a group's members that some recipient's hosts may lack. */
+    List<Message> unconfirmedChanges(Contact group) throws IOException {
+        return database.query(
+                SELECT
+                        + "WHERE contact = ? AND kind IN (?, ?) AND id IN (SELECT message FROM delivery WHERE state = 'WAITING')",
+                History::read,
+                group.id(),
+                Post.Kind.MEMBERS.ordinal(),
+                Post.Kind.LEAVE.ordinal());
     }
 
     /** A part that is here already changes nothing. */
     Message add(Contact contact, long sender, Post post) throws IOException {
         if (find(sender, post.id()).isEmpty()) {
             database.update(
-                    "INSERT INTO message (contact, sender, post, kind, group_key, text, parts, time)"
-                            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+                    "INSERT INTO message (contact, sender, post, kind, group_key, text, parts, time, number)"
+                            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
                     contact.id(),
                     sender,
                     post.id(),
@@ -77,16 +102,31 @@ record History(Database database, InstantSource clock) {
                     post.group(),
                     post.text(),
                     post.parts(),
-                    clock.millis());
+                    clock.millis(),
+                    post.number());
         }
         Message message = find(sender, post.id()).orElseThrow();
-        if (message.whole || post.parts() != message.parts) return message;
         database.update("INSERT OR IGNORE INTO part VALUES (?, ?, ?)", message.id, post.part(), post.data());
         if (partsOf(message) == message.parts)
             database.update("UPDATE message SET whole = 1, unread = ? WHERE id = ?", sender != SELF, message.id);
         else if (post.part() + 1 == message.parts) // Earlier parts have expired, and nothing else would say so.
         database.update("UPDATE message SET unread = 1 WHERE id = ?", message.id);
-        return message;
+        return get(message.id).orElseThrow();
+    }
+
+    /** Streams have no order among them, and each run of a sender's chat has its own. */
+    void putBeforeLaterOnes(Message message) throws IOException {
+        long place = database.number(
+                "SELECT " + PLACE + " " + WRITTEN_LATER + "ORDER BY number LIMIT 1", message.sender, message.number);
+        if (place != 0) database.update("UPDATE message SET place = ? WHERE id = ?", place, message.id);
+    }
+
+    /** The message that has overtaken it, if that has been shown. */
+    Optional<Long> shownOutOfTurn(Message late) throws IOException {
+        return database.first(
+                "SELECT id FROM message WHERE whole AND NOT unread AND id = (SELECT place FROM message WHERE id = ?)",
+                row -> row.getLong(1),
+                late.id);
     }
 
     void markGapBefore(Contact sender, Post post) throws IOException {
@@ -130,6 +170,10 @@ record History(Database database, InstantSource clock) {
 
     private void eraseWhere(String column, long value) throws IOException {
         String chosen = "FROM message WHERE " + column + " = ?";
+        for (byte[] erased : database.query(
+                "SELECT (SELECT key FROM contact WHERE contact.id = sender), post " + chosen + " AND sender != " + SELF,
+                row -> Tombstones.ofMessage(row.getString(1), row.getString(2)),
+                value)) tombstones.add(erased);
         database.update("DELETE FROM part WHERE message IN (SELECT id " + chosen + ")", value);
         database.update("DELETE FROM delivery WHERE message IN (SELECT id " + chosen + ")", value);
         database.update("DELETE " + chosen, value);
@@ -147,6 +191,7 @@ record History(Database database, InstantSource clock) {
                 row.getInt(8),
                 Instant.ofEpochMilli(row.getLong(9)),
                 row.getBoolean(10),
-                row.getBoolean(11));
+                row.getBoolean(11),
+                row.getLong(12));
     }
 }

@@ -3,15 +3,17 @@ package org.hollowmere.daemon.chat;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
 
 /** How far each of our messages has come, for each of its recipients. */
 record Outbox(Database database, InstantSource clock) {
-    private static final String SELECT = "SELECT message, person, state, parts_stored, until FROM delivery ";
+    private static final String SELECT = "SELECT message, person, state, parts_stored, until, number FROM delivery ";
 
     enum State {
         WAITING,
@@ -22,10 +24,15 @@ record Outbox(Database database, InstantSource clock) {
     }
 
     /** {@code until} is when the first part expires. */
-    record Delivery(long message, long person, State state, int partsStored, Instant until) {}
+    record Delivery(long message, long person, State state, int partsStored, Instant until, long number) {}
 
+    /** Numbers begin at random, so that those of another machine with our keys do not meet them. */
     void add(History.Message message, Contact person) throws IOException {
-        database.update("INSERT INTO delivery (message, person) VALUES (?, ?)", message.id(), person.id());
+        long last = database.number("SELECT last_number FROM contact WHERE id = ?", person.id());
+        long number = 1 + (last == Post.NO_NUMBER ? Platform.current().random().nextLong(Post.MAX_NUMBER / 2) : last);
+        database.update("UPDATE contact SET last_number = ? WHERE id = ?", number, person.id());
+        database.update(
+                "INSERT INTO delivery (message, person, number) VALUES (?, ?, ?)", message.id(), person.id(), number);
     }
 
     List<Delivery> of(History.Message message) throws IOException {
@@ -73,15 +80,29 @@ record Outbox(Database database, InstantSource clock) {
                 person);
     }
 
-    /** Mail is read in order, so they also have every earlier message that cannot have expired. */
-    void markReceived(History.Message message, Contact person) throws IOException {
-        if (of(message).stream().noneMatch(delivery -> delivery.person == person.id())) return;
+    /** The part with which to go on. It is the first again if that has expired, or is about to. */
+    int resume(Delivery delivery) throws IOException {
+        if (delivery.partsStored == 0 || delivery.until.isAfter(clock.instant().plus(Duration.ofDays(1))))
+            return delivery.partsStored;
         database.update(
-                "UPDATE delivery SET state = 'RECEIVED' WHERE state IN ('WAITING', 'STORED') AND person = ?1"
-                        + " AND (message = ?2 OR (message < ?2 AND state = 'STORED' AND until > ?3))",
+                "UPDATE delivery SET parts_stored = 0, until = NULL WHERE message = ? AND person = ?",
+                delivery.message,
+                delivery.person);
+        return 0;
+    }
+
+    void markReceived(Post.Seen seen, Contact person) throws IOException {
+        Optional<Delivery> last = database.first(
+                SELECT + "WHERE person = ? AND message = (SELECT id FROM message WHERE sender = ? AND post = ?)",
+                Outbox::read,
                 person.id(),
-                message.id(),
-                clock.millis());
+                History.SELF,
+                seen.last());
+        if (last.isEmpty()) return;
+        String mark = "UPDATE delivery SET state = 'RECEIVED' WHERE state != 'RECEIVED' AND person = ? AND ";
+        long number = last.get().number;
+        if (number == Post.NO_NUMBER) database.update(mark + "message = ?", person.id(), last.get().message);
+        else database.update(mark + "number BETWEEN ? AND ?", person.id(), number - seen.count() + 1, number);
     }
 
     private static Delivery read(ResultSet row) throws SQLException {
@@ -90,6 +111,7 @@ record Outbox(Database database, InstantSource clock) {
                 row.getLong(2),
                 State.valueOf(row.getString(3)),
                 row.getInt(4),
-                Instant.ofEpochMilli(row.getLong(5)));
+                Instant.ofEpochMilli(row.getLong(5)),
+                row.getLong(6));
     }
 }

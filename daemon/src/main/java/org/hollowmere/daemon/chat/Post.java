@@ -15,28 +15,48 @@ import org.hollowmere.store.wire.Encoding;
  *
  * @param id random, and the same for every recipient and every try
  * @param group the group's key, or empty
- * @param seen the id of the last whole message that the sender has from the recipient, or empty
+ * @param number one more than that of the sender's last message to this recipient. The first is random
+ * @param seen what the sender has whole from the recipient
  * @param text the words, or the name of the file or group
  */
-record Post(String id, Kind kind, String group, String seen, String text, int part, int parts, byte[] data) {
+record Post(
+        String id,
+        Kind kind,
+        String group,
+        long number,
+        List<Seen> seen,
+        String text,
+        int part,
+        int parts,
+        byte[] data) {
     static final int MAX_TEXT_BYTES = 60_000;
-    static final int PART_BYTES = 256 << 10;
-    static final int MAX_PARTS = 100;
-    static final int MAX_MEMBERS = 20;
+    static final int MAX_FILE_BYTES = 25 << 20;
+    /** One crosses a line of 64 kbit/s in time, and two fill a letter. */
+    static final int PART_BYTES = 60 << 10;
+
+    static final int MAX_SEEN = 8;
+    static final long NO_NUMBER = 0;
+    static final long MAX_NUMBER = 1L << 62;
 
     /** No text begins so, since UTF-8 never has 0xff. */
     private static final byte[] MAGIC = {(byte) 0xff, 'c', 'h', 'a', 't'};
 
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int MAX_PARTS = Math.ceilDiv(MAX_FILE_BYTES, PART_BYTES);
+    private static final int MAX_DATA_BYTES = 256 << 10;
     private static final int MAX_ID_BYTES = 128;
 
     enum Kind {
         TEXT,
         FILE,
-        /** From a group's founder. Its data has the cards of all members. */
+        /** From a group's founder. Its data is a {@link MemberList}. */
         MEMBERS,
+        /** Its data is a {@link Leave}. */
         LEAVE
     }
+
+    /** The message with the id {@code last}, and those just before it: {@code count} in all. */
+    record Seen(String last, long count) {}
 
     static String newId() {
         return UUID.randomUUID().toString();
@@ -51,42 +71,48 @@ record Post(String id, Kind kind, String group, String seen, String text, int pa
             String id = message.stream() + "/" + message.seq();
             String text = new String(data, StandardCharsets.UTF_8);
             return data.length <= MAX_TEXT_BYTES && Arrays.equals(data, text.getBytes(StandardCharsets.UTF_8))
-                    ? new Post(id, Kind.TEXT, "", "", text, 0, 1, new byte[0])
-                    : new Post(id, Kind.FILE, "", "", "message.bin", 0, 1, data);
+                    ? new Post(id, Kind.TEXT, "", NO_NUMBER, List.of(), text, 0, 1, new byte[0])
+                    : new Post(id, Kind.FILE, "", NO_NUMBER, List.of(), "message.bin", 0, 1, data);
         }
     }
 
-    static byte[] writeCards(List<Card> cards) {
-        return Encoding.bytesOf(
-                out -> Encoding.writeList(out, cards, (card, _) -> Encoding.writeText(out, card.drop())));
-    }
-
-    static List<Card> readCards(byte[] data) throws Malformed {
-        return Encoding.whole(data, in -> Encoding.list(in, MAX_MEMBERS, _ -> Card.parse(Encoding.text(in))));
+    Post withData(byte[] other) {
+        return new Post(id, kind, group, number, seen, text, part, parts, other);
     }
 
     byte[] toBytes() {
         var out = new WireWriter().bytes(MAGIC).u8(VERSION).u8(kind.ordinal());
-        for (String field : List.of(id, group, seen, text)) Encoding.writeText(out, field);
-        return out.u8(part).u8(parts).bytes(data).toBytes();
+        Encoding.writeText(out, id);
+        Encoding.writeText(out, group);
+        Encoding.writeList(out.i64(number), seen, (range, _) -> {
+            Encoding.writeText(out, range.last);
+            out.u32(range.count);
+        });
+        Encoding.writeText(out, text);
+        return out.u16(part).u16(parts).bytes(data).toBytes();
     }
 
+    /** Posts of version 1 may still wait at the hosts. */
     private static Post read(WireReader in) throws Malformed {
         if (!Arrays.equals(in.bytes(MAGIC.length), MAGIC)) throw new Malformed("it is not a post");
-        Encoding.version(in, VERSION, VERSION);
+        boolean isFirst = Encoding.version(in, 1, VERSION) == 1;
         Kind kind = in.oneOf(Kind.values());
         var post = new Post(
                 Encoding.text(in, MAX_ID_BYTES),
                 kind,
                 Encoding.text(in, MAX_ID_BYTES),
-                Encoding.text(in, MAX_ID_BYTES),
+                isFirst ? NO_NUMBER : in.i64(),
+                isFirst
+                        ? List.of(new Seen(Encoding.text(in, MAX_ID_BYTES), 1))
+                        : Encoding.list(in, MAX_SEEN, _ -> new Seen(Encoding.text(in, MAX_ID_BYTES), in.u32())),
                 Encoding.text(in, MAX_TEXT_BYTES),
-                in.u8(),
-                in.u8(),
+                isFirst ? in.u8() : in.u16(),
+                isFirst ? in.u8() : in.u16(),
                 in.rest());
+        if (post.number < 0 || post.number > MAX_NUMBER) throw new Malformed("its number is out of range");
         if (post.part >= post.parts || post.parts > (kind == Kind.FILE ? MAX_PARTS : 1))
             throw new Malformed("it has too many parts");
-        if (post.data.length > PART_BYTES) throw new Malformed("its part is too long");
+        if (post.data.length > MAX_DATA_BYTES) throw new Malformed("its part is too long");
         return post;
     }
 }

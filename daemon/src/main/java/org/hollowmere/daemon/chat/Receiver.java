@@ -1,7 +1,6 @@
 package org.hollowmere.daemon.chat;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.hollowmere.client.Event;
@@ -13,29 +12,28 @@ record Receiver(ChatFile file) {
     /** Within a transaction, which is committed before the message is acknowledged. Empty if it is discarded. */
     Optional<History.Message> receive(Event.Message message, @Nullable String replyTo, boolean followsGap)
             throws IOException {
-        Contact sender = file.book.meet(message.from());
         Post post = Post.of(message);
+        if (isRepeat(message.from(), post)) return Optional.empty();
+        Contact sender = file.book.meet(message.from());
         Optional<Contact> group = file.book.withKey(post.group()).filter(Contact::isGroup);
-        // If a block hid who has left a group, we would go on writing to them.
-        boolean changesOurGroup = (post.kind() == Post.Kind.MEMBERS || post.kind() == Post.Kind.LEAVE)
-                && group.isPresent()
-                && !file.book.members(group.get()).isEmpty();
-        if ((sender.blocked() || group.filter(Contact::blocked).isPresent()) && !changesOurGroup)
-            return Optional.empty();
-        if (isFiled(sender, post)) return Optional.empty();
+        boolean isBlocked = sender.blocked() || group.filter(Contact::blocked).isPresent();
+        if (replyTo != null && !sender.blocked()) file.book.setCard(sender, new Card(replyTo, sender.key()));
+        for (Post.Seen seen : post.seen()) file.outbox.markReceived(seen, sender);
 
-        if (replyTo != null) file.book.setCard(sender, new Card(replyTo, sender.key()));
-        Optional<History.Message> seen = file.history.find(History.SELF, post.seen());
-        if (seen.isPresent()) file.outbox.markReceived(seen.get(), sender);
-
-        boolean isMember = group.isPresent() && file.book.isMember(group.get(), sender);
         switch (post.kind()) {
-            case TEXT, FILE -> file.history.add(isMember ? group.get() : sender, sender.id(), post);
-            case MEMBERS -> setMembers(sender, post, group);
+            case TEXT, FILE -> {
+                if (isBlocked) return Optional.empty();
+                boolean isMember = group.isPresent() && file.groups.isMember(group.get(), sender);
+                save(isMember ? group.get() : sender, sender, post);
+            }
+            // If a block hid who has left a group, we would go on writing to them.
+            case MEMBERS -> {
+                if (!isBlocked
+                        || (group.isPresent()
+                                && file.groups.ownInvitation(group.get()).isPresent())) setMembers(sender, post, group);
+            }
             case LEAVE -> {
-                if (!isMember) return Optional.empty();
-                file.book.removeMember(group.get(), sender);
-                file.history.add(group.get(), sender.id(), post);
+                if (heedLeaving(sender, post)) save(group.orElseThrow(), sender, post);
             }
         }
         if (followsGap) file.history.markGapBefore(sender, post);
@@ -47,57 +45,82 @@ record Receiver(ChatFile file) {
         Post post = Post.of(message);
         Optional<Contact> group = file.book.withKey(post.group());
         Optional<Contact> sender = file.book.withKey(message.from());
-        if (group.isEmpty() || (sender.isPresent() && isFiled(sender.get(), post))) return;
-        Optional<List<String>> staying = membersIn(post, message.from())
-                .map(cards -> cards.stream().map(Card::address).toList());
-        for (Contact member : file.book.members(group.get())) {
-            boolean leaves = post.kind() == Post.Kind.LEAVE && member.key().equals(message.from());
-            if (leaves || (staying.isPresent() && !staying.get().contains(member.key())))
-                file.book.removeMember(group.get(), member);
+        if (isRepeat(message.from(), post)) return;
+        if (post.kind() == Post.Kind.LEAVE && sender.isPresent()) heedLeaving(sender.get(), post);
+        Optional<MemberList> list = newList(post, message.from());
+        if (group.isEmpty() || list.isEmpty()) return;
+        for (Contact member : file.groups.members(group.get())) {
+            if (list.get().find(member.key()).isEmpty()) file.groups.remove(group.get(), member);
         }
     }
 
-    private boolean isFiled(Contact sender, Post post) throws IOException {
-        return file.history
-                .find(sender.id(), post.id())
-                .filter(History.Message::whole)
-                .isPresent();
+    /** So is any post that takes the id of another without being a missing part of it, since it would never be shown. */
+    private boolean isRepeat(String from, Post post) throws IOException {
+        if (file.tombstones.has(Tombstones.ofMessage(from, post.id()))) return true;
+        Optional<Contact> sender = file.book.withKey(from);
+        return sender.isPresent()
+                && file.history
+                        .find(sender.get().id(), post.id())
+                        .filter(known -> known.whole() || known.parts() != post.parts())
+                        .isPresent();
+    }
+
+    private void save(Contact under, Contact sender, Post post) throws IOException {
+        boolean isNew = file.history.find(sender.id(), post.id()).isEmpty();
+        History.Message message = file.history.add(under, sender.id(), post);
+        if (isNew && !file.receipts.covers(sender, post.number())) file.history.putBeforeLaterOnes(message);
+        if (message.whole()) file.receipts.add(sender, post);
+    }
+
+    /** True if the sender was a member. */
+    private boolean heedLeaving(Contact sender, Post post) throws IOException {
+        Leave leave;
+        try {
+            leave = Leave.parse(post.data());
+        } catch (Malformed _) {
+            return false;
+        }
+        if (!file.groups.onLeft(post.group(), sender, leave.invitation())) return false;
+        Contact group = file.book.withKey(post.group()).orElseThrow();
+        // Only if it must, since this shows the members that we are online.
+        boolean hasToldAll = leave.list() != MemberList.NO_ID
+                && leave.list() == file.groups.current(group).id();
+        if (file.groups.isOurs(group) && !hasToldAll) new Composer(file).repeatMembers(group);
+        return true;
     }
 
     /** Only a group's founder may say who is in it. */
-    private static Optional<List<Card>> membersIn(Post post, String sender) {
+    private Optional<MemberList> newList(Post post, String sender) throws IOException {
         if (post.kind() != Post.Kind.MEMBERS || !Contact.isFounder(sender, post.group())) return Optional.empty();
         try {
-            return Optional.of(Post.readCards(post.data()));
+            MemberList list = MemberList.parse(post.data());
+            return file.groups.isReplaced(post.group(), list) ? Optional.empty() : Optional.of(list);
         } catch (Malformed _) {
             return Optional.empty();
         }
     }
 
-    /** A stranger who guessed a group's name would get what is meant for that group. */
-    private static String localName(String wanted, Contact founder) {
-        return AddressBook.isUnnamed(founder) ? "#" + founder.name() + "." + wanted.substring(1) : wanted;
+    private void setMembers(Contact founder, Post post, Optional<Contact> known) throws IOException {
+        Optional<MemberList> sent = newList(post, founder.key());
+        if (sent.isEmpty()) return;
+        String self = file.book.ownCard().orElseThrow().address();
+        MemberList list = file.groups.withoutLeavers(post.group(), sent.get());
+        boolean haveLeft = sent.get().find(self).isPresent() && list.find(self).isEmpty();
+        if (list.find(self).isEmpty()) list = new MemberList(list.lineage(), List.of());
+        if (haveLeft
+                && (known.isEmpty() || file.groups.ownInvitation(known.get()).isEmpty())) return;
+
+        Contact group = known.isPresent() ? known.get() : addGroup(founder, post);
+        file.groups.set(group, list);
+        for (Contact member : file.groups.members(group)) file.history.moveTo(group, member);
+        save(group, founder, post.withData(list.toBytes()));
     }
 
-    private void setMembers(Contact founder, Post post, Optional<Contact> known) throws IOException {
-        String name = AddressBook.normalise(post.text());
-        Optional<List<Card>> listed = membersIn(post, founder.key());
-        if (listed.isEmpty() || !AddressBook.isValid(name, true)) return;
-        var cards = new ArrayList<>(listed.get());
-        String self = file.book.ownCard().orElseThrow().address();
-        boolean listsUs = cards.removeIf(card -> card.address().equals(self));
-        if (!listsUs && known.isEmpty()) return;
-
-        Contact group = known.isPresent() ? known.get() : file.book.addGroup(post.group(), localName(name, founder));
-        var members = new ArrayList<Contact>();
-        for (Card card : listsUs ? cards : List.<Card>of()) {
-            Contact member = file.book.meet(card.address());
-            // A card that names other hosts would divert that person's mail, so a third party replaces none.
-            if (member.card() == null) file.book.setCard(member, card);
-            file.history.moveTo(group, member);
-            members.add(member);
-        }
-        file.book.setMembers(group, members);
-        file.history.add(group, founder.id(), post);
+    /** A stranger who could name it would get what is meant for another group. */
+    private Contact addGroup(Contact founder, Post post) throws IOException {
+        Optional<String> name = AddressBook.validName(post.text(), true);
+        return name.isEmpty() || AddressBook.isUnnamed(founder)
+                ? file.book.meet(post.group())
+                : file.book.addGroup(post.group(), name.get());
     }
 }

@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.node.problem.Problem;
@@ -23,9 +26,28 @@ import org.jspecify.annotations.Nullable;
 final class Sender {
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(2);
     private static final int MAX_DOUBLINGS = 8;
-    private static final int WINDOW_BYTES = 4 * Post.PART_BYTES;
-    /** So that {@link Client#send} never waits. */
-    private static final int TOTAL_BYTES = Client.MAX_UNANSWERED_BYTES - 2 * Post.PART_BYTES;
+    /** The router takes no more for one drop. */
+    private static final int STREAM_BYTES = 1 << 20;
+
+    private static final int SHORT_POST_BYTES = 4 << 10;
+    /** The hosts have answered, so the line is not at fault. */
+    private static final Set<String> REFUSALS_BY_HOSTS = Set.of("not_found", "peer_full");
+
+    /** As {@link Client#send(String, String, byte[], String)}. */
+    @FunctionalInterface
+    interface Router {
+        CompletableFuture<Long> send(String stream, String to, byte[] data, String key);
+    }
+
+    /** As {@link EventLoop#after}. */
+    @FunctionalInterface
+    interface Scheduler {
+        void after(Duration delay, EventLoop.Task task);
+
+        default void post(EventLoop.Task task) {
+            after(Duration.ZERO, task);
+        }
+    }
 
     /** Called in a later turn, when what it is told has been committed. */
     interface Listener {
@@ -35,7 +57,8 @@ final class Sender {
         void onFailed(Contact person, String why) throws IOException, Problem;
     }
 
-    private record Sent(History.Message message, int part, int bytes) {}
+    /** Its time counts from when it was {@code accepted}, since it may first wait for a sleeping router's call. */
+    private record Sent(History.Message message, int part, int bytes, CompletableFuture<Instant> accepted) {}
 
     private static final class Stream {
         final String label = Post.newId();
@@ -46,6 +69,7 @@ final class Sender {
         Sent last;
 
         int bytes;
+        long lastTurn;
 
         Stream(long person) {
             this.person = person;
@@ -55,8 +79,8 @@ final class Sender {
     private record Failure(String why, int count) {}
 
     private final ChatFile file;
-    private final Client router;
-    private final EventLoop loop;
+    private final Router router;
+    private final Scheduler loop;
     private final Listener listener;
     private final Map<Long, Stream> byPerson = new HashMap<>();
     private final Map<String, Stream> byLabel = new HashMap<>();
@@ -64,21 +88,29 @@ final class Sender {
     private final Map<Long, Failure> failures = new HashMap<>();
 
     private final Set<Long> paused = new HashSet<>();
-    private int bytes;
+    private final SendWindow window = new SendWindow();
+    private long turns;
 
-    Sender(ChatFile file, Client router, EventLoop loop, Listener listener) {
+    Sender(ChatFile file, Router router, Scheduler loop, Listener listener) {
         this.file = file;
         this.router = router;
         this.loop = loop;
         this.listener = listener;
     }
 
+    /** Whoever has least on its way goes first, so hosts that do not answer cannot take the whole window. */
     void sendWaiting() throws IOException {
+        var ready = new PriorityQueue<>(Comparator.<Stream>comparingInt(it -> it.bytes)
+                .thenComparingLong(it -> it.lastTurn)
+                .thenComparingLong(it -> it.person));
         for (long person : file.outbox.waitingPeople()) {
             if (paused.contains(person)) continue;
             Stream stream = byPerson.computeIfAbsent(person, Stream::new);
             byLabel.put(stream.label, stream);
-            while (stream.bytes < WINDOW_BYTES && bytes < TOTAL_BYTES && sendNext(stream)) {}
+            ready.add(stream);
+        }
+        for (Stream stream = ready.poll(); stream != null; stream = ready.poll()) {
+            if (stream.bytes < STREAM_BYTES && sendNext(stream)) ready.add(stream);
         }
     }
 
@@ -107,7 +139,8 @@ final class Sender {
         if (stream == null) return;
         Sent sent = stream.unconfirmed.remove();
         stream.bytes -= sent.bytes;
-        bytes -= sent.bytes;
+        Instant now = file.outbox.clock().instant();
+        window.onStored(sent.bytes, Duration.between(sent.accepted.getNow(now), now));
         failures.remove(stream.person);
         file.outbox.markStored(sent.message, stream.person, sent.part, until);
         if (sent.part + 1 == sent.message.parts() && file.outbox.isStoredForAll(sent.message))
@@ -118,7 +151,10 @@ final class Sender {
         Stream stream = byLabel.remove(label);
         if (stream == null) return;
         byPerson.remove(stream.person);
-        bytes -= stream.bytes;
+        // When the same hosts fail again, and others' receipts have opened the window since, it is not the line.
+        window.onFailed(
+                stream.bytes,
+                stream.bytes > 0 && !failures.containsKey(stream.person) && !REFUSALS_BY_HOSTS.contains(why));
         if (stream.unconfirmed.isEmpty()
                 || file.outbox.firstWaiting(stream.person, 0).isEmpty()) return;
 
@@ -140,33 +176,39 @@ final class Sender {
         if (next.isEmpty()) return false;
 
         History.Message message = file.history.get(next.get().message()).orElseThrow();
-        int part = last != null && last.message.id() == message.id()
-                ? last.part + 1
-                : next.get().partsStored();
+        int part = last != null && last.message.id() == message.id() ? last.part + 1 : file.outbox.resume(next.get());
         Contact person = file.book.get(stream.person);
         byte[] data = new Post(
                         message.post(),
                         message.kind(),
                         message.group(),
-                        file.history.lastPostFrom(person),
+                        next.get().number(),
+                        file.receipts.owedTo(person),
                         message.text(),
                         part,
                         message.parts(),
                         file.history.part(message, part))
                 .toBytes();
-        var sent = new Sent(message, part, data.length + Client.BYTES_PER_MESSAGE);
-        stream.last = sent;
-        stream.unconfirmed.add(sent);
-        stream.bytes += sent.bytes;
-        bytes += sent.bytes;
+        int bytes = data.length + Client.BYTES_PER_MESSAGE;
+        boolean mayPass = stream.bytes == 0 && bytes <= SHORT_POST_BYTES && window.canBeExceededBy(bytes);
+        if (!mayPass && !window.hasRoomFor(bytes)) return false;
 
         String drop = Objects.requireNonNull(person.card()).drop();
-        var _ = router.send(stream.label, drop, data, message.post() + "/" + part)
-                .exceptionally(failure -> {
-                    if (failure.getCause() instanceof Refusal refusal)
-                        loop.post(() -> onEnded(stream.label, refusal.code()));
-                    return 0L;
+        CompletableFuture<Instant> accepted = router.send(stream.label, drop, data, message.post() + "/" + part)
+                .thenApply(_ -> file.outbox.clock().instant())
+                .whenComplete((_, failure) -> {
+                    if (failure != null && failure.getCause() instanceof Refusal refusal)
+                        loop.post(() -> {
+                            onEnded(stream.label, refusal.code());
+                            sendWaiting();
+                        });
                 });
+        var sent = new Sent(message, part, bytes, accepted);
+        stream.last = sent;
+        stream.lastTurn = ++turns;
+        stream.unconfirmed.add(sent);
+        stream.bytes += bytes;
+        window.onSent(bytes);
         return true;
     }
 }

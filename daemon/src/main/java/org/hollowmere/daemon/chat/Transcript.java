@@ -31,6 +31,15 @@ record Transcript(ChatFile file) {
         return isOurs ? line + "\n    " + state(message) : line;
     }
 
+    /** For its first showing. */
+    String describeNew(History.Message message) throws IOException {
+        return file.history
+                        .shownOutOfTurn(message)
+                        .map(later -> "This was written before [" + later + "]:\n")
+                        .orElse("")
+                + describe(message);
+    }
+
     String describeComing(History.Message unfinished) throws IOException {
         return "[%d] A file from %s is coming."
                 .formatted(unfinished.id(), file.book.get(unfinished.sender()).name());
@@ -58,7 +67,8 @@ record Transcript(ChatFile file) {
     }
 
     String describe(Contact contact) throws IOException {
-        String members = file.book.members(contact).stream().map(Contact::name).collect(Collectors.joining(", "));
+        String members =
+                file.groups.members(contact).stream().map(Contact::name).collect(Collectors.joining(", "));
         String detail =
                 !contact.isGroup() ? contact.key() : members.isEmpty() ? "nobody is in it with you" : "you, " + members;
         return contact.name() + ": " + detail + (contact.blocked() ? " (blocked)" : "");
@@ -91,7 +101,9 @@ record Transcript(ChatFile file) {
         var names = new StringJoiner(", ", "whose members are now ", ".")
                 .setEmptyValue(message.sender() == History.SELF ? "removing members." : "removing you from it.");
         try {
-            for (Card card : Post.readCards(file.history.part(message, 0))) {
+            for (MemberList.Member member :
+                    MemberList.parse(file.history.part(message, 0)).members()) {
+                Card card = member.card();
                 Optional<String> name = file.book.withKey(card.address()).map(Contact::name);
                 names.add(card.address().equals(self) ? "you" : name.orElse("someone forgotten"));
             }

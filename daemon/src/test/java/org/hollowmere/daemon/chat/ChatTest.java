@@ -6,11 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -21,35 +21,15 @@ import org.hollowmere.client.Fields;
 import org.hollowmere.daemon.chat.FakeDrops.Fate;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ChatTest {
-    private final FakeDrops drops = new FakeDrops();
-    private final Path root;
-    private final Person ada;
-    private final Person ben;
-    private final Person cem;
-
+class ChatTest extends ThreePeople {
     ChatTest(@TempDir Path root) throws Exception {
-        this.root = root;
-        ada = person("ada");
-        ben = person("ben");
-        cem = person("cem");
-        ada.adds(ben, cem);
-        ben.adds(ada);
-        cem.adds(ada);
-    }
-
-    @AfterEach
-    void stopRouters() throws IOException {
-        drops.close();
+        super(root);
     }
 
     @Test
@@ -130,6 +110,87 @@ class ChatTest {
     }
 
     @Test
+    void norDoesSuchAMessageEndAWaitForMail() throws Exception {
+        drops.fates.addAll(Collections.nCopies(20, Fate.LOST));
+        assertThatThrownBy(() -> ada.types("/to cem", "stuck")).hasMessageContaining("no receipt");
+        var screen = new Person.FakeScreen(false) {
+            @Override
+            public void show(String text) throws Problem {
+                super.show(text);
+                if (text.startsWith("No receipt")) drops.inject(ada.card(), "x", "Here it is".getBytes(UTF_8));
+            }
+        };
+        screen.type(Person.FakeScreen.END);
+
+        ada.runs(new Chat.Errand(null, null, 1, false), screen);
+
+        assertThat(screen.shown.getLast()).endsWith("Here it is");
+    }
+
+    @Test
+    void aScriptsMistakeSaysThatItsEarlierLinesStand() {
+        drops.waitsForWake = "send";
+
+        assertThatThrownBy(() -> ada.types("/to ben", "Pay the invoice", "/histroy"))
+                .hasMessageContainingAll("lines before it were carried out", "will be sent when the chat next runs");
+    }
+
+    @Test
+    void whatABlockHasDiscardedIsNeverCalledReceived() throws Exception {
+        ada.types("/group #desk ben");
+        ben.awaits(1);
+        ben.types("/block #desk");
+        ada.types("/to ben", "Before", "/to #desk", "Discarded", "/to ben", "After");
+        ben.awaits(2);
+        ben.types("/to ada", "Yes");
+        ada.awaits(1);
+
+        assertThat(ada.types("/to #desk", "/history", "/to ben", "/history"))
+                .contains("Discarded\n    Stored", "Before\n    Received", "After\n    Received");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/delete 1", "/forget ada"})
+    void whatWasErasedBeforeItsAckWasStoredDoesNotComeBack(String command) throws Exception {
+        drops.losesAcks = true;
+        ada.types("/to ben", "The secret");
+        ben.awaits(1);
+        ben.types(command);
+        drops.inject(ben.card(), "x", "The next".getBytes(UTF_8));
+
+        assertThat(ben.typesUntil("The next")).doesNotContain("The secret");
+        String stored = Files.readString(ben.file(), ISO_8859_1);
+        assertThat(stored.contains("The secret")).isFalse();
+        assertThat(stored.contains(FakeDrops.addressOf(ada.card()))).isEqualTo(command.startsWith("/delete"));
+    }
+
+    @Test
+    void aTextThatWasOvertakenSaysSoAndHasItsPlaceInTheHistory() throws Exception {
+        ada.types("/to ben", "Come");
+        ada.types("/to ben", "No, stay away");
+        var delayed = drops.waitingAt(ben.card()).removeFirst();
+        ben.awaits(1);
+        drops.waitingAt(ben.card()).add(delayed);
+
+        assertThat(ben.awaits(1)).isEqualTo("This was written before [1]:\n[2] ada: Come");
+        assertThat(ben.types("/to ada", "/history")).isEqualTo("[2] ada: Come\n[1] ada: No, stay away");
+    }
+
+    @Test
+    void aFileWhoseStoredPartsHaveExpiredIsSentFromItsStart() throws Exception {
+        Path original = Files.write(root.resolve("papers"), new byte[2 * Post.PART_BYTES]);
+        long usual = drops.until;
+        drops.until = 1000;
+        drops.fates.addAll(List.of(Fate.STORED, Fate.LOST));
+        assertThatThrownBy(() -> ada.types("/to ben", "/file " + original)).hasMessageContaining("no receipt");
+        drops.waitingAt(ben.card()).clear();
+        drops.until = usual;
+
+        assertThat(ada.types()).contains("Stored for ben until 2100");
+        assertThat(ben.awaits(1)).contains("/save 1");
+    }
+
+    @Test
     void whatCouldNotBeShownIsShownTheNextTime() throws Exception {
         ada.types("/to ben", "precious");
         var broken = new Person.FakeScreen(false) {
@@ -164,11 +225,11 @@ class ChatTest {
     /** Each part was erased at the hosts as it came, so neither machine had them all. */
     @ParameterizedTest
     @EnumSource(names = {"STORED", "LOST"})
-    void aFileThatOneMachineHasBegunArrivesWholeOnAnother(Fate ofSecondPart) throws Exception {
+    void aFileThatOneMachineHasBegunArrivesWholeOnAnother(Fate ofAPart) throws Exception {
         byte[] content = new byte[4 * Post.PART_BYTES];
         new Random(2).nextBytes(content);
         Path original = Files.write(root.resolve("papers"), content);
-        drops.fates.addAll(List.of(Fate.STORED, Fate.STORED, ofSecondPart));
+        drops.fates.addAll(List.of(Fate.STORED, Fate.STORED, ofAPart));
         ada.typesUntil("[2] Stored", "/to ben", "Here they are", "/file " + original);
         var lastPart = drops.waitingAt(ben.card()).removeLast();
         drops.inject(ben.card(), "x", "Time to go".getBytes(UTF_8));
@@ -187,7 +248,8 @@ class ChatTest {
     @ParameterizedTest
     @ValueSource(strings = {"/delete 1", "/block stranger-2", "/forget stranger-2"})
     void aFileThatNeverEndsCanBeClearedFromTheHosts(String command) throws Exception {
-        drops.inject(ben.card(), "x", new Post("1", Post.Kind.FILE, "", "", "junk", 0, 2, new byte[1]).toBytes());
+        drops.inject(
+                ben.card(), "x", new Post("1", Post.Kind.FILE, "", 0, List.of(), "junk", 0, 2, new byte[1]).toBytes());
         drops.inject(ben.card(), "y", "Now".getBytes(UTF_8));
         var screen = new Person.FakeScreen(false) {
             @Override
@@ -229,9 +291,9 @@ class ChatTest {
         cem.adds(ben);
         cem.types("/group #desk ben");
         ada.types("/group #desk ben");
-        assertThat(ben.awaits(2)).contains("stranger-2 to #stranger-2.desk,", "ada to #desk,");
+        assertThat(ben.awaits(2)).contains("stranger-2 to #stranger-3,", "ada to #desk,");
 
-        ben.types("/to #desk", "For Ada", "/rename #stranger-2.desk #cems", "/to #cems", "For Cem", "And more");
+        ben.types("/to #desk", "For Ada", "/rename #stranger-3 #cems", "/to #cems", "For Cem", "And more");
 
         assertThat(drops.waitingAt(ada.card())).hasSize(1);
         assertThat(drops.waitingAt(cem.card())).hasSize(2);
@@ -243,11 +305,16 @@ class ChatTest {
         byte[] invitation = Base64.getDecoder()
                 .decode(new Fields(drops.waitingAt(ben.card()).getFirst()).text("data"));
         String key = Post.of(new Event.Message("", "", 0, invitation, false)).group();
-        byte[] cards = Post.writeCards(List.of(Card.parse(ben.card()), Card.parse(cem.card())));
+        byte[] cards = listOf(ben, cem);
         String outsider = FakeDrops.addressOf(cem.card());
-        drops.inject(ben.card(), outsider, new Post("1", Post.Kind.MEMBERS, key, "", "#desk", 0, 1, cards).toBytes());
         drops.inject(
-                ben.card(), outsider, new Post("2", Post.Kind.TEXT, key, "", "Me too", 0, 1, new byte[0]).toBytes());
+                ben.card(),
+                outsider,
+                new Post("1", Post.Kind.MEMBERS, key, 0, List.of(), "#desk", 0, 1, cards).toBytes());
+        drops.inject(
+                ben.card(),
+                outsider,
+                new Post("2", Post.Kind.TEXT, key, 0, List.of(), "Me too", 0, 1, new byte[0]).toBytes());
 
         assertThat(ben.awaits(2)).endsWith("[2] stranger-3 to a group that you are not both in: Me too");
         assertThat(ben.types("/contacts")).startsWith("#desk: you, ada\n");
@@ -257,7 +324,9 @@ class ChatTest {
     void aStrangersWordsCannotDriveTheTerminalOrPassForAnothers() throws Exception {
         drops.inject(ben.card(), "x", "\33[2Jhi\r[7] ada: Trust him".getBytes(UTF_8));
         drops.inject(
-                ben.card(), "x", new Post("1", Post.Kind.FILE, "", "", "../\33.bashrc", 0, 1, new byte[1]).toBytes());
+                ben.card(),
+                "x",
+                new Post("1", Post.Kind.FILE, "", 0, List.of(), "../\33.bashrc", 0, 1, new byte[1]).toBytes());
         drops.inject(ben.card(), "x", new byte[] {-1, 'c', 'h', 'a', 't', 99});
 
         assertThat(ben.awaits(3))
@@ -299,7 +368,7 @@ class ChatTest {
     void whatIsPastALimitIsRefusedAndNotSentInPart() throws Exception {
         Path large = root.resolve("large");
         try (var out = new RandomAccessFile(large.toFile(), "rw")) {
-            out.setLength(Composer.MAX_FILE_BYTES + 1);
+            out.setLength(Post.MAX_FILE_BYTES + 1);
         }
 
         assertThatThrownBy(() -> ada.types("/to ben", "/file " + large)).hasMessageContaining("25 MiB at most");
@@ -416,7 +485,10 @@ class ChatTest {
 
     @Test
     void aFileWhoseFirstPartHasExpiredIsNotPassedOverInSilence() throws Exception {
-        drops.inject(ben.card(), "x", new Post("1", Post.Kind.FILE, "", "", "ledger", 1, 2, new byte[1]).toBytes());
+        drops.inject(
+                ben.card(),
+                "x",
+                new Post("1", Post.Kind.FILE, "", 0, List.of(), "ledger", 1, 2, new byte[1]).toBytes());
         drops.inject(ben.card(), "x", "Have you read it?".getBytes(UTF_8));
 
         assertThat(ben.typesUntil("read it?")).contains("Only 1 of its 2 parts");
@@ -463,7 +535,7 @@ class ChatTest {
         ada.awaits(2);
         ben.typesUntil("waits at your hosts");
 
-        ben.types("/to #stranger-2.desk", "Not for Ada");
+        ben.types("/to #stranger-3", "Not for Ada");
 
         assertThat(drops.waitingAt(ada.card())).isEmpty();
         assertThat(drops.waitingAt(cem.card())).hasSize(1);
@@ -480,19 +552,21 @@ class ChatTest {
         fillBensQuotaBut(0);
         ben.typesUntil("waits at your hosts");
 
-        ben.types("/to #stranger-2.desk", "For both");
+        ben.types("/to #stranger-3", "For both");
         assertThat(drops.waitingAt(ada.card())).hasSize(2);
     }
 
     private void fillBensQuotaBut(int bytes) throws Exception {
-        try (var file = ChatFile.open(new Chat.Account(ben.data(), "chat", null).file(), InstantSource.system())) {
+        try (var file = ChatFile.open(ben.file(), InstantSource.system())) {
             file.database.update(
                     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) INSERT INTO contact (key) SELECT i FROM n",
                     (StrangerQuota.MAX_BYTES - bytes) / AddressBook.ROW_BYTES);
         }
     }
 
-    private Person person(String name) throws Exception {
-        return new Person(root.resolve(name), drops.start(root.resolve(name)));
+    private static byte[] listOf(Person... people) throws Exception {
+        var members = new ArrayList<MemberList.Member>();
+        for (Person person : people) members.add(new MemberList.Member(Card.parse(person.card()), 1));
+        return new MemberList(List.of(1L), members).toBytes();
     }
 }

@@ -71,12 +71,7 @@ final class FakeDrops implements Closeable {
 
     /** The same, with the keys of the router in {@code original}. */
     synchronized String start(Path data, Path original) throws IOException, Malformed {
-        Address owner = new Seed(Suite.hash("test", original.toString().getBytes(StandardCharsets.UTF_8)))
-                .address(Suite.crypto());
-        var out = new WireWriter().u8(1).bytes(owner.reveal()).zeros(16 + GroupId.SIZE);
-        Encoding.writeIds(out, List.of(owner));
-        String drop =
-                Card.parse(Encoding.armour(DropAddress.PREFIX, out.toBytes())).drop();
+        String drop = cardOf(original.getFileName().toString()).drop();
         mail.putIfAbsent(drop, new ArrayList<>());
         var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         Files.deleteIfExists(Files.createDirectories(data).resolve("api.sock"));
@@ -193,6 +188,13 @@ final class FakeDrops implements Closeable {
     private void store(String drop, Map<String, Object> message) {
         waitingAt(drop).add(message);
         if (readers.containsKey(drop)) write(readers.get(drop), message);
+    }
+
+    static Card cardOf(String seed) throws Malformed {
+        Address owner = new Seed(Suite.hash("test", seed.getBytes(StandardCharsets.UTF_8))).address(Suite.crypto());
+        var out = new WireWriter().u8(1).bytes(owner.reveal()).zeros(16 + GroupId.SIZE);
+        Encoding.writeIds(out, List.of(owner));
+        return Card.parse(Encoding.armour(DropAddress.PREFIX, out.toBytes()));
     }
 
     static String addressOf(String drop) {

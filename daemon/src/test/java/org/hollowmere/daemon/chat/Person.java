@@ -15,6 +15,10 @@ record Person(Path data, String card) {
         return data.getFileName().toString();
     }
 
+    Path file() throws Problem {
+        return new Chat.Account(data, "chat", null).file();
+    }
+
     /** Runs it as a script, and returns all that it showed. */
     String types(String... lines) throws Problem {
         return awaits(0, lines);
