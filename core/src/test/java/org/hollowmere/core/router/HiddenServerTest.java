@@ -95,6 +95,29 @@ class HiddenServerTest {
         assertThat(whoSeesARestart(network, server, keys)).hasSizeLessThanOrEqualTo(4);
     }
 
+    /** Until most lists have come, the bounds between the roles are off, and may shut a saved guard out. */
+    @Test
+    void aRestartDrawsNoGuardWhileTheListsOfRelaysAreStillComing() {
+        var network = new VirtualNetwork(8, 14);
+        List<Machine> servers = Stream.generate(() -> hiddenServer(network, network.relays))
+                .limit(8)
+                .toList();
+        servers.forEach(Machine::hostUnpublished);
+        network.run(30_000);
+        List<List<Contact>> before = servers.stream().map(Machine::guards).toList();
+        for (int i = 0; i < network.floodfills.size(); i++)
+            network.uplinkDelays.put(network.floodfills.get(i).endpoint, 50 * i);
+
+        for (int restart = 0; restart < 4; restart++) {
+            for (Machine server : servers) {
+                server.restart();
+                server.hostUnpublished();
+            }
+        }
+
+        assertThat(servers.stream().map(Machine::guards).toList()).isEqualTo(before);
+    }
+
     /** There it also has holders for its peer backups. If they changed, every relay would soon have been one. */
     @Test
     void inASmallNetworkTheSameFewSeeEveryRestart() {
