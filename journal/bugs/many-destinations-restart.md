@@ -160,3 +160,7 @@ On 2027-01-08, before the last changes to repairs and to relay lists, its first 
 26.3 with an 80th of a core, and then 18.7, 24.4, 24.2, 23.5, 19.4, 23.0, 28.6, 29.2, 22.2, 28.9, 25.4 and 18.1. So **five of thirteen miss**, by up to 4.2 s. The median address takes 12 to 15 s, or 18 with an 80th.
 
 In each miss the restarted router had published within 4 to 11 s. The sender's lookup and delivery then took 16 to 24 s, among full relays. So what is left in the simulator is the sender's side, and not the start. No cure was tried.
+
+    Findings: K88
+
+The test now begins with a 160th of a core, so that a change to the router cannot let it pass by chance. Its other draws are unchanged.

@@ -13,12 +13,13 @@ class StarvedRestartTest {
     private static final long COLD_START_MILLIS = 20_000;
 
     /**
-     * With an 80th of a core the CPU is the limit. Each warm-up is another draw with a 25th, where the lines are. About
-     * one of those in eight misses, so a change to the router could let all thirty pass by chance.
+     * With a 160th of a core the miss is so wide that no chance can pass it. With an 80th the CPU is still the limit. Each
+     * warm-up is another draw with a 25th, where the lines are.
      */
     @Test
     @ExpectedToFail("A7: with so little of a core, the cold start leaves too little of the 45 s")
     void aRouterThatIsStarvedOfCpuIsReachedWithin45Seconds() throws Exception {
+        assertReachedInTime("network.lines.0.cpu=0.00625");
         assertReachedInTime("network.lines.0.cpu=0.0125");
         for (int warmup = 50; warmup < 80; warmup++) assertReachedInTime("warmup_s=" + warmup);
     }
