@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Function;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Readers;
@@ -35,10 +34,14 @@ final class SleepingDestination implements Destination {
     /** Time for a peer to answer a request that it has acknowledged, or for our application to follow one up. */
     private static final long QUIET_MILLIS = 3_000;
 
+    interface Host {
+        HostedDestination open(Listener listener) throws Refused;
+    }
+
     private final Timers timers;
     private final Calls calls;
     private final Runnable onClosed;
-    private final Function<Listener, HostedDestination> host;
+    private final Host host;
     private final Address address;
     private final Listener listener;
     private final Set<SleepingStream> waitingStreams = new LinkedHashSet<>();
@@ -51,13 +54,7 @@ final class SleepingDestination implements Destination {
 
     private boolean closed;
 
-    SleepingDestination(
-            Timers timers,
-            Calls calls,
-            Function<Listener, HostedDestination> host,
-            Address address,
-            Listener listener,
-            Runnable onClosed) {
+    SleepingDestination(Timers timers, Calls calls, Host host, Address address, Listener listener, Runnable onClosed) {
         this.timers = timers;
         this.calls = calls;
         this.host = host;
@@ -218,8 +215,12 @@ final class SleepingDestination implements Destination {
 
     private void needTunnels() {
         if (call != null || closed || !calls.takesMessages()) return;
-        call = new Call();
-        wasUsed = false;
+        try {
+            call = new Call();
+            wasUsed = false;
+        } catch (Refused _) {
+            // A busy destination has grown into its tunnels. The next call hosts all that wait before any can grow.
+        }
     }
 
     private @Nullable Call usableCall() {
@@ -241,8 +242,8 @@ final class SleepingDestination implements Destination {
         boolean hasHadTunnels;
         boolean ended;
 
-        Call() {
-            hosted = host.apply(this);
+        Call() throws Refused {
+            hosted = host.open(this);
             invitations.values().forEach(hosted::useInvitation);
         }
 

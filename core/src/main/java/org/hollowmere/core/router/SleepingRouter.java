@@ -122,8 +122,7 @@ final class SleepingRouter implements Router, Calls.Device {
         onlineAt = timers.now();
         onlineAtByWallClock = wallClock;
         List.copyOf(destinations.values()).forEach(SleepingDestination::onOnline);
-        if (cover == null && mostDestinations() > 0 && !anyDestination(SleepingDestination::isHosted))
-            cover = host(Seed.generate(setup.random()), new CoverDestination());
+        if (cover == null && mostDestinations() > 0 && !anyDestination(SleepingDestination::isHosted)) openCover();
     }
 
     @Override
@@ -253,14 +252,18 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     /** Most calls end before a second set of tunnels could be drawn, from a destination's own lists of relays. */
-    private HostedDestination host(Seed keys, Destination.Listener listener) {
+    private HostedDestination host(Seed keys, Destination.Listener listener) throws Refused {
         closeCover();
+        HostedDestination hosted = router.open(keys, false, listener);
+        hosted.relaySample().putOffFor(3 * Calls.STEP_MILLIS);
+        return hosted;
+    }
+
+    private void openCover() {
         try {
-            HostedDestination hosted = router.open(keys, false, listener);
-            hosted.relaySample().putOffFor(3 * Calls.STEP_MILLIS);
-            return hosted;
+            cover = host(Seed.generate(setup.random()), new CoverDestination());
         } catch (Refused e) {
-            throw new IllegalStateException("a destination within the limit on tunnels was refused", e);
+            throw new IllegalStateException("a call's only destination was refused", e);
         }
     }
 

@@ -244,6 +244,23 @@ class SleepTest {
         assertThat(tunnelsBuilt()).isGreaterThan(built + 1);
     }
 
+    @Test
+    void aDestinationWhoseTunnelsAnUploadHasTakenWaitsForTheNextCall() throws Refused {
+        var others = new ArrayList<App>();
+        for (int i = 1; i < RouterConfig.DEFAULT_MAX_TUNNELS / 4; i++) others.add(device.hostUnpublished());
+        Stream upload = app.connect(host);
+        network.runUntil(() -> {
+            app.sendWhenThereIsRoom(upload, new byte[30_000]);
+            return app.destination().status().outboundTunnels() > 4;
+        });
+
+        for (App other : others) other.sendWhenThereIsRoom(other.connect(host), new byte[100]);
+        fallAsleep();
+        sleep().wake();
+
+        network.runUntil(() -> others.stream().allMatch(other -> other.deliveredAt.size() == 1));
+    }
+
     private Stream sendWhenPossible() throws Refused {
         Stream stream = app.connect(host);
         app.sendWhenThereIsRoom(stream, new byte[100]);
