@@ -34,14 +34,23 @@ public final class Worker implements Executor {
         return new Worker(Executors.newCachedThreadPool(threads(name)), loop);
     }
 
+    /** An {@link Error} ends the loop, as on its own thread, since whoever waits for the job would get no answer. */
     @Override
     public void execute(Runnable job) {
-        thread.execute(job);
+        thread.execute(() -> {
+            try {
+                job.run();
+            } catch (Error e) {
+                loop.execute(() -> {
+                    throw e;
+                });
+            }
+        });
     }
 
     /** Jobs run in order. One of the two callbacks follows, on the router's thread. */
     public <T> void run(Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
-        thread.execute(() -> {
+        execute(() -> {
             try {
                 T result = job.call();
                 loop.execute(() -> onDone.accept(result));
@@ -52,7 +61,7 @@ public final class Worker implements Executor {
     }
 
     public void run(Chore chore, Consumer<Exception> onFailure) {
-        thread.execute(() -> {
+        execute(() -> {
             try {
                 chore.run();
             } catch (Exception e) {

@@ -87,6 +87,23 @@ class RouterLoopTest {
                 .isOne();
     }
 
+    /** Neither callback would come, and the job's caller would wait for good in a process that looks well. */
+    @Test
+    void anErrorOnAWorkerEndsTheLoop() throws Exception {
+        UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        RouterLoop loop = newLoop(socket, socket.address(), Long.MAX_VALUE, (_, _, _) -> {});
+        var worker = new Worker("disk", loop);
+        worker.run(
+                () -> {
+                    throw new StackOverflowError();
+                },
+                _ -> {});
+        worker.execute(() -> loop.execute(loop::stop));
+        loop.start();
+
+        assertThat(loop.stopped().handle((_, failure) -> failure).get()).isInstanceOf(StackOverflowError.class);
+    }
+
     /** With no time at all for reading, each packet ends its turn. */
     @Test
     void applicationsAreServedInTheMiddleOfASlowBatchAndNoPacketIsLost() throws Exception {
