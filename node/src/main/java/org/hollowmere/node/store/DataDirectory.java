@@ -295,7 +295,7 @@ public record DataDirectory(Path root) {
     }
 
     /** A file that cannot be read may be sound, so that is a failure. */
-    private boolean hasSoundKeys(String name) throws Problem {
+    boolean hasSoundKeys(String name) throws Problem {
         Path file = destinationKeyFile(name);
         try {
             var _ = parseKey(Files.readAllBytes(file), FileFormat.DESTINATION_KEY);
@@ -317,7 +317,7 @@ public record DataDirectory(Path root) {
         }
     }
 
-    private List<String> namesIn(String folder, String suffix) throws Problem {
+    List<String> namesIn(String folder, String suffix) throws Problem {
         try (var files = Files.list(root.resolve(folder))) {
             return files.map(file -> file.getFileName().toString())
                     .filter(file -> file.endsWith(suffix))

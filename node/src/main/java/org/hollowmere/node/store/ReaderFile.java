@@ -8,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Crypto;
@@ -21,8 +23,11 @@ import org.hollowmere.node.problem.Problem;
 /**
  * The {@link ReaderList} of one name, beside its keys. A name is private if it has that file, or if its key file says so.
  * So losing either, or restoring one from before, never opens the site to everyone.
+ *
+ * <p>Private names that have the same keys are one site, so their lists are read and changed as one.
  */
 public record ReaderFile(DataDirectory directory, String name) {
+    private static final String SUFFIX = ".readers";
     private static final Duration LOCK_PAUSE = Duration.ofMillis(50);
     private static final int LOCK_TRIES = 200;
 
@@ -37,16 +42,7 @@ public record ReaderFile(DataDirectory directory, String name) {
 
     /** Empty if anyone may reach the site. */
     public Optional<ReaderList> read() throws Problem {
-        if (!isPrivate()) return Optional.empty();
-        try {
-            return Optional.of(ReaderList.read(new WireReader(FileFormat.READERS.unwrap(Files.readAllBytes(path())))));
-        } catch (NoSuchFileException _) {
-            throw unusable("is missing");
-        } catch (Malformed e) {
-            throw unusable("is damaged: " + e.getMessage());
-        } catch (IOException e) {
-            throw Problem.cannot("read " + path(), e, DataDirectory.CHECK_DISK);
-        }
+        return isPrivate() ? Optional.of(withOtherNames(readOwn())) : Optional.empty();
     }
 
     /**
@@ -92,7 +88,37 @@ public record ReaderFile(DataDirectory directory, String name) {
     }
 
     Path path() throws Problem {
-        return directory.destinationKeyFile(name).resolveSibling(name + ".readers");
+        return directory.destinationKeyFile(name).resolveSibling(name + SUFFIX);
+    }
+
+    private ReaderList readOwn() throws Problem {
+        try {
+            return ReaderList.read(new WireReader(FileFormat.READERS.unwrap(Files.readAllBytes(path()))));
+        } catch (NoSuchFileException _) {
+            throw unusable("is missing");
+        } catch (Malformed e) {
+            throw unusable("is damaged: " + e.getMessage());
+        } catch (IOException e) {
+            throw Problem.cannot("read " + path(), e, DataDirectory.CHECK_DISK);
+        }
+    }
+
+    private ReaderList withOtherNames(ReaderList own) throws Problem {
+        ReaderList all = own;
+        for (ReaderFile other : otherNames()) all = all.merge(other.readOwn());
+        return all;
+    }
+
+    private List<ReaderFile> otherNames() throws Problem {
+        var others = new ArrayList<ReaderFile>();
+        if (!directory.hasSoundKeys(name)) return others;
+        Seed keys = directory.savedKeys(name);
+        for (String other : directory.namesIn("destinations", SUFFIX)) {
+            if (!other.equals(name)
+                    && directory.hasSoundKeys(other)
+                    && directory.savedKeys(other).equals(keys)) others.add(directory.readers(other));
+        }
+        return others;
     }
 
     private ReaderList readIfPresent() throws Problem {
@@ -102,14 +128,16 @@ public record ReaderFile(DataDirectory directory, String name) {
     /** Commands and the router both change the file, and neither may undo the other's revocation. */
     private ReaderList change(Edit edit) throws Problem {
         try (Closeable _ = lock()) {
-            ReaderList next = edit.make();
+            ReaderList next = withOtherNames(edit.make());
             if (next.isTooLong()) {
                 throw new Unsuitable(
                         "A site can have %d readers at a time, and %d in all."
                                 .formatted(Readers.MAX, ReaderList.MAX_INVITATIONS),
                         "Nothing was changed. Revoke one, or let several people share an invitation.");
             }
-            PrivateFiles.replace(path(), FileFormat.READERS.wrap(next.toBytes()));
+            byte[] content = FileFormat.READERS.wrap(next.toBytes());
+            PrivateFiles.replace(path(), content);
+            for (ReaderFile other : otherNames()) PrivateFiles.replace(other.path(), content);
             if (!isKeyMarked()) {
                 byte[] marked = FileFormat.PRIVATE_SITE_KEY.wrap(
                         directory.savedKeys(name).reveal());

@@ -65,6 +65,24 @@ class ReaderFileTest {
         assertThat(readersAt(west)).containsExactly("ben");
     }
 
+    /** The router finds a site by its keys, so it would apply the list of whichever name was used last. */
+    @Test
+    void norWhenItIsImportedUnderAnotherName() throws Exception {
+        file.invite("ada", false, crypto);
+        byte[] withAda = east.exportKeys("site");
+        file.revoke("ada");
+        file.invite("ben", false, crypto);
+        east.readers("other").invite("cem", false, crypto);
+
+        east.importKeys("copy", withAda);
+        assertThat(east.readers("copy").read().orElseThrow().names()).containsExactly("ben");
+
+        east.readers("copy").revoke("ben");
+        assertThat(readersAt(east)).isEmpty();
+        var _ = east.deleteKeys("copy");
+        assertThat(readersAt(east)).isEmpty();
+    }
+
     @Test
     void withoutASoundListTheSiteIsNeitherOpenedNorExported() throws Exception {
         file.invite("ada", false, crypto);
