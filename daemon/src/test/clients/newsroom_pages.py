@@ -123,6 +123,19 @@ def choices_outlast_a_reload(page: Page, photo: Path) -> None:
     page.attach(photo)
 
 
+def a_name_from_another_file_is_asked_about(page: Page) -> None:
+    notes, row = work / "notes.txt", "[data-name='notes.txt']"
+    notes.write_text(f"Ask {AUTHOR} for the key.")
+    page.attach(notes)
+    page.press("#send")
+    page.expect("“notes.txt” is held back, so nothing was sent")
+    assert f"removed from another of your files: “{AUTHOR}”" in page.find(row).text, page.text()
+    assert not page.find(f"{row} [name=agreed]").is_selected()
+    page.look("source-asked")
+    page.press(f"{row} > button")
+    page.wait(lambda: not page.all(row))
+
+
 def first_visit(files):
     """The program is killed in mid-upload."""
     with source("--up-kbit", "2000") as page:
@@ -144,6 +157,10 @@ def first_visit(files):
         page.expect("no longer has “ledger.db”, so nothing was sent")
         page.look("source-file-lost")
         page.attach(files[-1])
+        page.press("#send")
+        page.expect("“ledger.db” is held back, so nothing was sent")
+        page.press("[name=agreed]")
+        a_name_from_another_file_is_asked_about(page)
         page.press("#send")
         page.expect("Sending:")
         survives_a_network_change(page)
@@ -228,6 +245,7 @@ def finish_upload(phrase, files):
         assert "You began to send 9.0 MB of files" in page.text(), page.text()
         page.look("source-unfinished")
         page.attach(*files)
+        page.press("[name=agreed]")
         page.press("#send")
         page.expect("The text of your unfinished upload was not kept, so nothing was sent")
         page.browser.execute_script("arguments[0].value = 'x'.repeat(70000)", page.find("#text"))

@@ -5,7 +5,6 @@ import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -83,8 +82,7 @@ final class ChatCommand implements Callable<Integer> {
                     "Start one with `hollowmere router`, or name its directory with --data.");
         }
         var errand = new Chat.Errand(to, text == null ? null : Prompts.message(text), count, now);
-        Chat.FilePreparer files =
-                file -> fileOptions.prepare(List.of(file), new Output()).getFirst();
+        Chat.FilePreparer files = fileOptions::prepareWithoutAsking;
         if (card
                 || text != null
                 || Optional.ofNullable(System.console())

@@ -2,9 +2,11 @@ package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.attachment.FileChanged;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
@@ -32,34 +34,80 @@ final class FileOptions {
             description = "Send the files' own names, also inside archives, and not file-1.jpg and so on.")
     private boolean keepNames;
 
-    /** Fails if a file is held back. The cleaned copies last until the process ends. */
+    // Stands for a yes to the question about one file. Off because what a file hides can name its sender. Turn it on,
+    // for
+    // a script, once somebody has read that question. See journal/decisions/newsroom-hidden-content.md.
+    @Option(
+            names = "--allow-hidden",
+            paramLabel = "FILE",
+            description =
+                    "Send this file without asking, even if it is of an unknown kind or its cleaned copy has hidden content or a name.")
+    private List<Path> allowed = new ArrayList<>();
+
+    /** Fails if a file is held back, and nobody at the terminal agrees. The cleaned copies last until the process ends. */
     List<Attachment> prepare(List<Path> paths, Output output) throws Problem {
+        return prepare(
+                paths,
+                output,
+                warning -> !Terminal.declines(warning, Text.of("file_send_anyway"), Text.of("source_yes")));
+    }
+
+    /** For a command that has another use for the terminal. */
+    Attachment prepareWithoutAsking(Path path) throws Problem {
+        return prepare(List.of(path), new Output(), _ -> false).getFirst();
+    }
+
+    List<Attachment> prepare(List<Path> paths, Output output, Predicate<String> agrees) throws Problem {
         var originals = new ArrayList<LocalFile>();
         for (Path path : paths) originals.add(LocalFile.of(path));
         JoinedFiles.checkLimits(
                 originals.size(),
                 originals.stream().mapToLong(LocalFile::length).sum());
-        var attachments = new ArrayList<Attachment>();
         try (var cleaner = new MetadataCleaner()) {
             Runtime.getRuntime().addShutdownHook(new Thread(cleaner::close));
-            for (LocalFile original : originals) {
-                Screening screening = screen(original, cleaner, output);
-                attachments.add(screening.toSend(original, attachments.size() + 1, keepMetadata, keepNames));
+            var all = new ArrayList<Screening>();
+            for (LocalFile original : originals) all.add(screen(original, cleaner, output));
+            var attachments = new ArrayList<Attachment>();
+            for (int i = 0; i < all.size(); i++) {
+                Screening alone = all.get(i);
+                Attachment sent = alone.toSend(originals.get(i), i + 1, keepMetadata, keepNames);
+                attachments.add(sent);
+                if (keepMetadata) continue;
+                Screening checked = cleaner.checkAgainst(all, alone, sent).orElse(alone);
+                if (checked.isHeldBack()) requireConsent(originals.get(i), checked, agrees);
             }
-        }
-        return attachments;
-    }
-
-    private Screening screen(LocalFile file, MetadataCleaner cleaner, Output output) throws Problem {
-        try (InputStream content = file.open()) {
-            if (keepMetadata) return cleaner.identify(file.length(), content);
-            Screening screening = cleaner.screen(file.length(), content);
-            String report = (screening.summary() + " " + screening.outcome()).strip();
-            if (screening.isHeldBack()) throw Text.problem("held_back_command", file.name(), report);
-            output.progress(file.name() + ": " + report);
-            return screening;
+            return attachments;
         } catch (IOException e) {
             throw FileChanged.problemOf(e);
         }
+    }
+
+    private Screening screen(LocalFile file, MetadataCleaner cleaner, Output output) throws IOException, Problem {
+        try (InputStream content = file.open()) {
+            if (keepMetadata) return cleaner.identify(file.length(), content);
+            Screening screening = cleaner.screen(file.length(), content);
+            if (screening.verdict().awaitsConsent()) return screening;
+            if (screening.isHeldBack()) throw Text.problem("held_back_command", file.name(), report(screening));
+            output.progress(file.name() + ": " + report(screening));
+            return screening;
+        }
+    }
+
+    private void requireConsent(LocalFile file, Screening screening, Predicate<String> agrees)
+            throws IOException, Problem {
+        String warning = Text.printable(file.name()) + ": " + report(screening);
+        if (isAllowed(file.path())) System.err.println(warning + " " + Text.of("file_allowed"));
+        else if (!agrees.test(warning)) throw Text.problem("not_agreed_command", file.name(), report(screening));
+    }
+
+    private boolean isAllowed(Path file) throws IOException {
+        for (Path path : allowed) {
+            if (Files.exists(path) && Files.isSameFile(path, file)) return true;
+        }
+        return false;
+    }
+
+    private static String report(Screening screening) {
+        return (screening.summary() + " " + screening.outcome()).strip();
     }
 }

@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.newsroom.attachment.cleaning.CleanerMain;
 import org.hollowmere.newsroom.attachment.cleaning.Format;
+import org.hollowmere.newsroom.attachment.cleaning.Job;
 import org.hollowmere.newsroom.attachment.cleaning.Report;
 import org.hollowmere.newsroom.attachment.cleaning.Scratch;
 import org.hollowmere.newsroom.attachment.cleaning.Verdict;
@@ -44,7 +45,7 @@ final class CleanerProcess implements AutoCloseable {
     private final DataOutputStream input;
     private volatile boolean timedOut;
 
-    CleanerProcess(boolean clean, long length) throws IOException {
+    CleanerProcess(Job job, long length) throws IOException {
         var id = UUID.randomUUID();
         scratch = new Scratch(id);
         var builder = new ProcessBuilder(
@@ -62,7 +63,7 @@ final class CleanerProcess implements AutoCloseable {
                 });
         input = new DataOutputStream(process.getOutputStream());
         input.writeUTF(id.toString());
-        input.writeBoolean(clean);
+        job.write(input);
         input.writeLong(length);
     }
 
@@ -74,12 +75,16 @@ final class CleanerProcess implements AutoCloseable {
         }
     }
 
+    Report report() throws IOException {
+        input.flush();
+        return Report.read(new DataInputStream(process.getInputStream()));
+    }
+
     Screening answer(Format format, FileVersion version) {
         var copies = new ArrayList<CleanedCopy>();
         try {
-            input.flush();
             var output = new DataInputStream(process.getInputStream());
-            Report report = Report.read(output);
+            Report report = report();
             for (Report.Listed listed : report.copies()) {
                 copies.add(new CleanedCopy(listed, report.verdict() == Verdict.CLEANED));
                 copies.getLast().fill(output);

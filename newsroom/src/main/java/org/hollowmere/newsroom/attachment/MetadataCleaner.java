@@ -2,10 +2,15 @@ package org.hollowmere.newsroom.attachment;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.hollowmere.newsroom.attachment.cleaning.Finding;
 import org.hollowmere.newsroom.attachment.cleaning.Format;
+import org.hollowmere.newsroom.attachment.cleaning.Job;
+import org.hollowmere.newsroom.attachment.cleaning.NameSearch;
 import org.hollowmere.newsroom.attachment.cleaning.Report;
 import org.hollowmere.newsroom.attachment.cleaning.Verdict;
 
@@ -23,9 +28,41 @@ public final class MetadataCleaner implements AutoCloseable {
         return read(length, content, false);
     }
 
+    /**
+     * Searches what is about to be {@code sent} of a file for the names that were removed from the others. If it has any that
+     * its owner has not been told of, the result takes the place of {@code file}, and awaits consent.
+     */
+    public Optional<Screening> checkAgainst(List<Screening> all, Screening file, Attachment sent) throws IOException {
+        var names = new LinkedHashSet<String>();
+        for (Screening other : all) names.addAll(NameSearch.namesIn(other.findings()));
+        NameSearch.namesIn(file.findings()).forEach(names::remove);
+        file.namesOfOthers().forEach(names::remove);
+        if (names.isEmpty() || !NameSearch.canSearch(file.ending())) return Optional.empty();
+        List<String> found = file.cleaned().isEmpty()
+                ? NameSearch.find(List.copyOf(names), file.ending(), sent.stream())
+                : search(new Job(Job.Kind.SEARCH, file.ending(), List.copyOf(names)), sent);
+        return found.isEmpty() ? Optional.empty() : Optional.of(file.withNamesOfOthers(found));
+    }
+
     @Override
     public void close() {
         running.forEach(CleanerProcess::close);
+    }
+
+    /** Unpacking a copy can take more memory than this process has. */
+    private List<String> search(Job job, Attachment copy) throws IOException {
+        var process = new CleanerProcess(job, copy.length());
+        running.add(process);
+        try (process;
+                InputStream content = copy.stream()) {
+            for (long at = 0; at < copy.length(); at += Format.PREFIX_LENGTH)
+                process.write(content.readNBytes(Format.PREFIX_LENGTH));
+            Report report = process.report();
+            if (report.verdict().isHeldBack()) throw new IOException("the copy could not be searched");
+            return report.findings().stream().map(Finding::value).toList();
+        } finally {
+            running.remove(process);
+        }
     }
 
     private Screening read(long length, InputStream content, boolean clean) throws IOException {
@@ -37,7 +74,7 @@ public final class MetadataCleaner implements AutoCloseable {
             return new Screening(
                     Report.of(format.verdictAsItIs().orElse(Verdict.UNKNOWN_KIND), format), version, List.of());
         }
-        var process = new CleanerProcess(clean, length);
+        var process = new CleanerProcess(clean ? Job.CLEAN : Job.IDENTIFY, length);
         running.add(process);
         try (process) {
             for (; bytes.length > 0; bytes = version.readNext(content)) process.write(bytes);

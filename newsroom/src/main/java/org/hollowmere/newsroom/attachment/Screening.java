@@ -14,9 +14,15 @@ import org.hollowmere.newsroom.text.Text;
  *
  * @param version the bytes that this is true of
  * @param copies as the report lists them
+ * @param namesOfOthers those that it has, which were removed from other files of its message
  */
-public record Screening(Report report, FileVersion version, List<CleanedCopy> copies) implements AutoCloseable {
+public record Screening(Report report, FileVersion version, List<CleanedCopy> copies, List<String> namesOfOthers)
+        implements AutoCloseable {
     private static final int MAX_EXAMPLES = 3;
+
+    Screening(Report report, FileVersion version, List<CleanedCopy> copies) {
+        this(report, version, copies, List.of());
+    }
 
     public Verdict verdict() {
         return report.verdict();
@@ -63,11 +69,7 @@ public record Screening(Report report, FileVersion version, List<CleanedCopy> co
 
     /** Such as "file-2.jpg". A copy may be of another format than its original. */
     public String neutralName(int number, boolean original) {
-        return FileNames.neutral(
-                number,
-                original || copies.isEmpty()
-                        ? report.ending()
-                        : copies.getFirst().ending());
+        return FileNames.neutral(number, original ? report.ending() : ending());
     }
 
     /**
@@ -75,7 +77,7 @@ public record Screening(Report report, FileVersion version, List<CleanedCopy> co
      * longer what was screened.
      */
     public Attachment toSend(Attachment original, int number, boolean insisted, boolean ownName) {
-        assert insisted || !isHeldBack();
+        assert insisted || !isHeldBack() || verdict().awaitsConsent();
         if (insisted || copies.isEmpty()) {
             return version.guard(original).named(ownName ? original.name() : neutralName(number, true));
         }
@@ -87,6 +89,19 @@ public record Screening(Report report, FileVersion version, List<CleanedCopy> co
     @Override
     public void close() {
         copies.forEach(CleanedCopy::close);
+    }
+
+    /** Of what is sent unless the original is insisted on. */
+    String ending() {
+        return copies.isEmpty() ? report.ending() : copies.getFirst().ending();
+    }
+
+    Screening withNamesOfOthers(List<String> more) {
+        return new Screening(
+                report.withNamesOfOthers(more),
+                version,
+                copies,
+                Stream.concat(namesOfOthers.stream(), more.stream()).toList());
     }
 
     private List<Finding.Kind> kinds() {

@@ -21,7 +21,7 @@ import org.hollowmere.node.problem.Problem;
  * @param choices those of {@link #CHOICES} that are ticked, for a page that is loaded again
  */
 record AttachedFile(int id, String name, long length, Screening screening, Set<String> choices) {
-    private static final List<String> CHOICES = List.of("original", "own-name");
+    private static final List<String> CHOICES = List.of("original", "own-name", "agreed");
     private static final int MAX_FIELDS = 100;
 
     /**
@@ -32,7 +32,8 @@ record AttachedFile(int id, String name, long length, Screening screening, Set<S
         boolean original = isChosen(form, "original");
         if ((original || screening.cleaned().isEmpty()) && !isChosen(form, "held"))
             throw Text.problem("file_lost", name);
-        if (screening.isHeldBack() && !original) throw Text.problem("held_back", name);
+        boolean agreed = screening.verdict().awaitsConsent() && isChosen(form, "agreed");
+        if (screening.isHeldBack() && !original && !agreed) throw Text.problem("held_back", name);
         return screening.toSend(browser.file(id, name, length), number, original, isChosen(form, "own-name"));
     }
 
@@ -42,6 +43,21 @@ record AttachedFile(int id, String name, long length, Screening screening, Set<S
             if (isChosen(form, choice)) ticked.add(choice);
         }
         return new AttachedFile(id, name, length, screening, ticked);
+    }
+
+    boolean sendsOriginal() {
+        return choices.contains("original");
+    }
+
+    /** More is now known of it than its owner agreed to. */
+    AttachedFile withQuestion(Screening fuller) {
+        var kept = new HashSet<>(choices);
+        kept.remove("agreed");
+        return new AttachedFile(id, name, length, fuller, kept);
+    }
+
+    boolean hasNewQuestion() {
+        return !screening.namesOfOthers().isEmpty() && !choices.contains("agreed");
     }
 
     /** Consent to send what one version gives away says nothing of another. */
@@ -60,7 +76,9 @@ record AttachedFile(int id, String name, long length, Screening screening, Set<S
         values.put("original_sent_as", Text.of("screening_sent_as", screening.neutralName(number, true)));
         boolean original = choices.contains("original");
         values.putAll(Json.object("original", original, "own_name", choices.contains("own-name")));
-        values.put("offers_original", original || (holds && (cleaned || screening.isHeldBack())));
+        boolean asks = screening.verdict().awaitsConsent();
+        values.putAll(Json.object("asks", asks, "question", valueOf("agreed"), "agreed", choices.contains("agreed")));
+        values.put("offers_original", original || (holds && (cleaned || (screening.isHeldBack() && !asks))));
         List<String> fields = screening.findings().stream()
                 .filter(finding -> !finding.value().isEmpty())
                 .sorted(Comparator.comparing(Finding::kind))
@@ -72,6 +90,11 @@ record AttachedFile(int id, String name, long length, Screening screening, Set<S
     }
 
     private boolean isChosen(WebRequest form, String choice) throws IOException {
-        return form.fields(choice).contains(Integer.toString(id));
+        return form.fields(choice).contains(valueOf(choice));
+    }
+
+    /** An outdated page cannot agree to a question that it has not shown. */
+    private String valueOf(String choice) {
+        return choice.equals("agreed") ? id + "." + screening.namesOfOthers().size() : Integer.toString(id);
     }
 }

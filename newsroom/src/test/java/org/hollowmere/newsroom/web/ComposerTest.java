@@ -65,6 +65,25 @@ class ComposerTest {
         }
     }
 
+    @Test
+    void aFileWithANameFromAnotherGoesOnlyOnAnAnswerToThatQuestion() throws Exception {
+        var pages = new Pages();
+        try (var site = new LocalSite(0, pages)) {
+            for (String file : List.of("<html><meta name=author content='Jo Bloggs'>Minutes", "<html>Ask Bloggs, Jo")) {
+                post(site, "attach?name=a&length=" + file.length(), file);
+            }
+            post(site, "send?attempt=1&text=unseen&file=1&file=2&agreed=2.0");
+            assertThat(outcome(site, 1)).contains("held back", "\"questioned\":[2]");
+            assertThat(post(site, "row?file=2")).contains("Jo Bloggs", "2.1");
+            assertThat(post(site, "send?attempt=2&text=outdated&file=1&file=2&agreed=2.0"))
+                    .contains("held back");
+
+            post(site, "send?attempt=3&text=agreed&file=1&file=2&agreed=2.1");
+            assertThat(outcome(site, 3)).contains(DONE);
+            assertThat(pages.sent).containsExactly("agreed");
+        }
+    }
+
     private static String outcome(LocalSite site, int attempt) throws Exception {
         while (true) {
             String report = post(site, "step?attempt=" + attempt);
@@ -73,8 +92,12 @@ class ComposerTest {
     }
 
     private static String post(LocalSite site, String path) throws Exception {
+        return post(site, path, "");
+    }
+
+    private static String post(LocalSite site, String path, String body) throws Exception {
         var request = HttpRequest.newBuilder(URI.create(site.revealUrl() + path + "&scripted=yes"))
-                .POST(HttpRequest.BodyPublishers.noBody());
+                .POST(HttpRequest.BodyPublishers.ofString(body));
         try (var client = HttpClient.newHttpClient()) {
             return client.send(request.build(), HttpResponse.BodyHandlers.ofString())
                     .body();

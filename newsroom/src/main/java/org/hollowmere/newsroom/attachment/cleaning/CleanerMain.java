@@ -15,7 +15,7 @@ import javax.imageio.ImageIO;
 
 /**
  * The process that cleans one file. It has none of its parent's secrets, may use far more memory than a source's program,
- * and can be killed. It reads the id of its {@link Scratch}, whether to clean or only to find the ending, the length and
+ * and can be killed. It reads the id of its {@link Scratch}, its {@link Job}, the length and
  * the content; and writes a {@link Report} and the copies. It ends when its input is closed.
  */
 public final class CleanerMain {
@@ -31,20 +31,22 @@ public final class CleanerMain {
             ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
             scratch.remove();
         }));
-        boolean clean = in.readBoolean();
+        Job job = Job.read(in);
         var content = new Content(in, in.readLong());
-        answer(new Cleaning(scratch), content, clean, out);
+        answer(new Cleaning(scratch), content, job, out);
         out.flush();
     }
 
-    private static void answer(Cleaning cleaning, Content content, boolean clean, DataOutputStream out)
-            throws IOException {
+    private static void answer(Cleaning cleaning, Content content, Job job, DataOutputStream out) throws IOException {
         var file = new Original(content, content.left);
         Verdict verdict = Verdict.UNKNOWN_KIND;
         String outcome = "";
         var copies = new ArrayList<Copy>();
         try {
-            if (clean) {
+            if (job.kind() == Job.Kind.SEARCH) {
+                NameSearch.find(job.names(), job.ending(), file.stream()).forEach(name -> cleaning.add("author", name));
+                verdict = Verdict.CLEANED;
+            } else if (job.kind() == Job.Kind.CLEAN) {
                 for (Copy copy = cleaning.cleanAndSearch(file); copy != null; copy = copy.withOwnNames())
                     copies.add(copy);
                 verdict = cleaning.verdict();

@@ -5,14 +5,15 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.hollowmere.newsroom.text.Text;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,6 @@ final class Cleaning {
     private static final int MAX_DEPTH = 3;
     private static final int MAX_MEMBERS = 20_000;
 
-    private static final int MAX_LISTED = 8;
-
     /** The {@code member} is empty for the file itself. */
     private record Unsearched(String member, String ending, InputStream content) {}
 
@@ -35,11 +34,16 @@ final class Cleaning {
     /** By the key of its text, what each note lists. */
     private final Map<String, Set<String>> notes = new LinkedHashMap<>();
 
+    /** What the owner must agree to, with examples. */
+    private final SortedMap<Hidden, Set<String>> questions = new TreeMap<>();
+
     private final List<Unsearched> unsearched = new ArrayList<>();
     private long unpacked;
     private int members;
     private int depth;
-    private boolean partly;
+
+    /** The path of the member that is being cleaned. */
+    private String member = "";
 
     Cleaning(Scratch scratch) {
         this.scratch = scratch;
@@ -57,29 +61,19 @@ final class Cleaning {
         Copy copy = searchLater("", clean(file));
         List<String> removed = NameSearch.namesIn(findings());
         for (Unsearched each : unsearched) {
-            List<String> names = NameSearch.findWithHomeFolders(removed, each.ending, each.content);
-            if (names.isEmpty()) continue;
-            var held = new HeldBack(Verdict.NAME_REMAINS, listed(names));
-            throw each.member.isEmpty() ? held : held.inside(each.member);
+            for (String name : NameSearch.findWithHomeFolders(removed, each.ending, each.content)) {
+                ask(Hidden.NAMES, each.member, name);
+            }
         }
         return copy;
     }
 
     /** Not yet, since a later member may give away a name that this one has. An archive's members come one by one. */
-    Copy searchLater(String member, Copy copy) throws IOException {
+    Copy searchLater(String name, Copy copy) throws IOException {
         if (copy.ending().equals("zip") || !NameSearch.canSearch(copy.ending())) return copy;
         byte[] bytes = copy.bytes();
-        unsearched.add(new Unsearched(member, copy.ending(), new ByteArrayInputStream(bytes)));
+        unsearched.add(new Unsearched(pathOf(name), copy.ending(), new ByteArrayInputStream(bytes)));
         return Copy.of(copy.ending(), bytes);
-    }
-
-    /** The first few, in quotation marks. */
-    static String listed(Collection<String> names) {
-        String first = names.stream()
-                .limit(MAX_LISTED)
-                .map(name -> Text.of("list_item", Text.firstLine(name, 100)))
-                .collect(Collectors.joining(", "));
-        return names.size() > MAX_LISTED ? Text.of("list_more", first, names.size() - MAX_LISTED) : first;
     }
 
     Copy clean(Original file) throws IOException {
@@ -113,22 +107,25 @@ final class Cleaning {
             case FINDER_NOTES -> throw new HeldBack(Verdict.NOT_CLEANED);
             case TEXT -> Copy.of(ending, file.bytes());
             case UNKNOWN -> {
-                partly = true;
+                ask(Hidden.UNKNOWN_MEMBERS, "");
                 yield Copy.of(ending, file.bytes());
             }
         };
     }
 
     /** If it is held back, so is what holds it, and the reason names it. */
-    Copy cleanMember(String name, Original member) {
+    Copy cleanMember(String name, Original file) {
         if (depth == MAX_DEPTH) throw new HeldBack(Verdict.OTHER_ARCHIVE);
+        String holder = member;
+        member = pathOf(name);
         depth++;
         try {
-            return clean(member);
+            return clean(file);
         } catch (IOException | RuntimeException e) {
             throw HeldBack.by(e).inside(name);
         } finally {
             depth--;
+            member = holder;
         }
     }
 
@@ -154,17 +151,40 @@ final class Cleaning {
         Collections.addAll(notes.computeIfAbsent(key, _ -> new LinkedHashSet<>()), listed);
     }
 
+    /** The copy goes only if its owner agrees. The example, which may be empty, helps them to find what is meant. */
+    void ask(Hidden kind, String example) {
+        ask(kind, member, example);
+    }
+
     List<Finding> findings() {
         return List.copyOf(findings);
     }
 
     Verdict verdict() {
-        return partly ? Verdict.PARTLY_CLEANED : Verdict.CLEANED;
+        return questions.isEmpty() ? Verdict.CLEANED : questions.firstKey().verdict();
     }
 
     String outcome() {
         var outcome = new StringBuilder(verdict().describe());
-        notes.forEach((key, names) -> outcome.append(' ').append(Text.of(key, listed(names))));
+        questions.forEach((kind, examples) -> outcome.append(' ')
+                .append(Text.of(
+                        kind.key(), examples.isEmpty() ? "" : Text.of("hidden_examples", Examples.joined(examples)))));
+        notes.forEach((key, names) -> outcome.append(' ').append(Text.of(key, Examples.quoted(names))));
         return outcome.toString();
+    }
+
+    private void ask(Hidden kind, String path, String example) {
+        Set<String> examples = questions.computeIfAbsent(kind, _ -> new LinkedHashSet<>());
+        if (examples.size() > Examples.MAX_LISTED) return;
+        List<String> quoted = Stream.of(example, path)
+                .filter(part -> !part.isBlank())
+                .map(Examples::quoted)
+                .toList();
+        if (quoted.size() == 2) examples.add(Text.of("hidden_in_member", quoted.getFirst(), quoted.getLast()));
+        else examples.addAll(quoted);
+    }
+
+    private String pathOf(String name) {
+        return member.isEmpty() ? name : member + "/" + name;
     }
 }

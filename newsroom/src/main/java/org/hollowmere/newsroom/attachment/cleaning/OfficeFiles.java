@@ -112,8 +112,9 @@ final class OfficeFiles {
         copyList(TYPES, "PartName");
         copyList(MANIFEST, "full-path");
 
-        List<String> names = new OfficeDetails(copy).names();
-        if (!names.isEmpty()) throw new HeldBack(Verdict.NAME_REMAINS, Cleaning.listed(names));
+        new OfficeDetails(copy).names().forEach(name -> cleaning.ask(Hidden.NAMES, name));
+        if (original.containsKey("mimetype")) HiddenInOpenDocument.find(copy, cleaning);
+        else HiddenInOpenXml.find(copy, cleaning);
         var packed = new LinkedHashMap<String, Zip.Packed>();
         // OpenDocument requires that it is first, and not compressed.
         byte[] type = original.get("mimetype");

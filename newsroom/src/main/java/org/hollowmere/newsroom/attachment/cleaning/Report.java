@@ -5,6 +5,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.newsroom.text.Text;
 
 /**
  * What the cleaning process answers. The bytes of each copy follow it. Both ends are one program, so it has no version.
@@ -21,6 +22,15 @@ public record Report(Verdict verdict, String outcome, String ending, List<Findin
     /** For a file of which no more is known. */
     public static Report of(Verdict verdict, Format format) {
         return new Report(verdict, verdict.describe(), format.ending(), List.of(), List.of());
+    }
+
+    /** The same file, once it is known to have names that were removed from another. */
+    public Report withNamesOfOthers(List<String> names) {
+        String found = Text.of("hidden_names_of_others", Examples.quoted(names));
+        String said = verdict.isHeldBack()
+                ? outcome + " " + found
+                : outcome.replace(verdict.describe(), Verdict.NAME_REMAINS.describe() + " " + found);
+        return new Report(Verdict.NAME_REMAINS, said, ending, findings, copies);
     }
 
     public static Report read(DataInputStream in) throws IOException {

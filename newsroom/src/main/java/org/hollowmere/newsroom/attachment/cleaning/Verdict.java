@@ -6,12 +6,17 @@ import org.hollowmere.newsroom.text.Text;
 /** What became of a file. Each has a text, {@code screening_NAME}, that names the cause and says what to do. */
 public enum Verdict {
     CLEANED,
-    /** An archive with a member of an unknown kind. */
-    PARTLY_CLEANED,
     /** Plain text shows all that it has. */
     NOTHING_FOUND,
-    /** It is of no kind that is known to carry metadata. */
+
+    /** It is of no kind that is known, so nothing can be said of it. */
     UNKNOWN_KIND,
+    /** An archive with a member of an unknown kind. */
+    PARTLY_CLEANED,
+    /** The cleaned copy has content that it does not show. */
+    HIDDEN_CONTENT,
+    /** What would be sent has a home folder, or a name that was among the hidden details of this file or another. */
+    NAME_REMAINS,
 
     /** It cannot be read as what it seems to be. */
     NOT_CLEANED,
@@ -31,8 +36,6 @@ public enum Verdict {
     COMMENTS,
     /** It has a part that is not known to be either content or metadata. */
     UNKNOWN_PART,
-    /** The cleaned copy still has a home folder, or a name that was among the hidden details. */
-    NAME_REMAINS,
     /** The cleaned copy still has an address that it does not show. */
     LINK_REMAINS,
     /** A PDF with files or recordings inside it, which pictures of its pages would lack. */
@@ -47,7 +50,12 @@ public enum Verdict {
 
     /** Whether the file may be sent only on its owner's express word. */
     public boolean isHeldBack() {
-        return compareTo(UNKNOWN_KIND) > 0;
+        return compareTo(NOTHING_FOUND) > 0;
+    }
+
+    /** Whether it is held back only until its owner agrees to what the outcome says. Of any other, only the original can go. */
+    public boolean awaitsConsent() {
+        return isHeldBack() && compareTo(NAME_REMAINS) <= 0;
     }
 
     public String describe(Object... details) {

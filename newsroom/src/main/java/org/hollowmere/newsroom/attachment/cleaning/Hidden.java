@@ -1,0 +1,34 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.util.Locale;
+
+/**
+ * What a copy may still have that its owner has not seen, or that could name them. It may be the very evidence, so it is not
+ * dropped, and the owner is asked. Each has a text, {@code hidden_NAME}. The gravest comes first.
+ */
+enum Hidden {
+    NAMES,
+    UNKNOWN_MEMBERS,
+    SHEETS,
+    /** Rows and columns that are hidden or filtered out. */
+    CELLS,
+    TEXT,
+    SLIDES,
+    NOTES,
+    SHAPES,
+    CROPPED,
+    /** The workbook behind a chart, the cache of a pivot table, or an embedded document. */
+    DATA;
+
+    String key() {
+        return "hidden_" + name().toLowerCase(Locale.ROOT);
+    }
+
+    Verdict verdict() {
+        return switch (this) {
+            case NAMES -> Verdict.NAME_REMAINS;
+            case UNKNOWN_MEMBERS -> Verdict.PARTLY_CLEANED;
+            default -> Verdict.HIDDEN_CONTENT;
+        };
+    }
+}

@@ -1,0 +1,172 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import javax.xml.stream.XMLStreamException;
+
+/** Finds what is {@link Hidden} in the copy of an OpenDocument file. */
+final class HiddenInOpenDocument implements XmlWalk {
+    private static final int MAX_STYLES = 20;
+    private static final Pattern POSITIVE_LENGTH = Pattern.compile("[(, ][0.]*[1-9]");
+
+    // What an element hands down to its content. No attribute's name has a space.
+    private static final String HIDDEN_AS = "hidden as";
+    private static final String LETTERS = "colour of letters";
+    private static final String BEHIND = "colour behind";
+
+    private final Cleaning cleaning;
+
+    /** All the attributes of each style and of its properties. */
+    private final Map<String, Map<String, String>> styles = new HashMap<>();
+
+    private final Set<String> hiddenLayers = new HashSet<>();
+
+    /** By the number of the first that each describes. */
+    private final NavigableMap<Integer, Tag> columns = new TreeMap<>();
+
+    private Map<String, String> openStyle = new HashMap<>();
+    private int column;
+    private boolean cellHasText;
+
+    private HiddenInOpenDocument(Cleaning cleaning) {
+        this.cleaning = cleaning;
+    }
+
+    static void find(Map<String, byte[]> copy, Cleaning cleaning) throws XMLStreamException {
+        var search = new HiddenInOpenDocument(cleaning);
+        for (String name : List.of("styles.xml", "content.xml")) {
+            byte[] part = copy.get(name);
+            if (part != null) search.walk(part);
+        }
+        // A chart or a formula shows all that it has.
+        XmlWalk embedded = tag -> {
+            if (tag.name().matches("spreadsheet|text|presentation|drawing")
+                    && tag.parent() != null
+                    && tag.parent().name().equals("body")) {
+                cleaning.ask(Hidden.DATA, "");
+            }
+        };
+        for (var part : copy.entrySet()) {
+            if (part.getKey().endsWith("/content.xml")) embedded.walk(part.getValue());
+        }
+    }
+
+    @Override
+    public void start(Tag tag) {
+        if (tag.isWithin("style")) {
+            if (tag.name().equals("style")) {
+                openStyle = new HashMap<>();
+                styles.put(tag.get("name"), openStyle);
+            }
+            openStyle.putAll(tag.attributes());
+            return;
+        }
+        String style = tag.get("style-name");
+        switch (tag.name()) {
+            case "layer" -> {
+                if (tag.get("display").matches("none|printer")) hiddenLayers.add(tag.get("name"));
+            }
+            case "table" -> {
+                columns.clear();
+                column = 0;
+            }
+            case "table-column" -> {
+                columns.put(column, tag);
+                column += tag.number("number-columns-repeated", 1);
+            }
+            case "table-row" -> {
+                column = 0;
+                hideIf(isCollapsed(tag), tag, Hidden.CELLS);
+            }
+            case "table-cell", "covered-table-cell" -> style = startCell(tag);
+            case "notes" -> hideIf(tag.isWithin("page"), tag, Hidden.NOTES);
+            case "hidden-text" -> cleaning.ask(Hidden.TEXT, tag.get("string-value"));
+            case "hidden-paragraph" -> cleaning.ask(Hidden.TEXT, "");
+            case "section" -> hideIf(tag.get("display").matches("none|condition"), tag, Hidden.TEXT);
+            case "variable-set", "user-field-get" -> {
+                if (tag.get("display").equals("none")) cleaning.ask(Hidden.TEXT, tag.get("name"));
+            }
+            default -> {
+                boolean shape = tag.attributes().containsKey("layer")
+                        || tag.attributes().containsKey("z-index");
+                if (hiddenLayers.contains(tag.get("layer"))
+                        || (shape && tag.get("display").matches("none|printer"))) {
+                    cleaning.ask(Hidden.SHAPES, "");
+                }
+            }
+        }
+        if (!style.isEmpty()) applyStyle(tag, style);
+    }
+
+    @Override
+    public void text(Tag tag, String text) {
+        cellHasText = true;
+        String hidden = tag.inherited(HIDDEN_AS);
+        String behind = tag.inherited(BEHIND);
+        if (!hidden.isEmpty()) {
+            if (!tag.name().equals("page-number")) cleaning.ask(Hidden.valueOf(hidden), text);
+        } else if (tag.inherited(LETTERS).equalsIgnoreCase(behind.isEmpty() ? "#ffffff" : behind)) {
+            cleaning.ask(Hidden.TEXT, text);
+        }
+    }
+
+    /** A cell's format may print nothing of its value. */
+    @Override
+    public void end(Tag tag) {
+        if (!tag.name().equals("table-cell") || cellHasText) return;
+        String value = tag.get("value") + tag.get("string-value") + tag.get("date-value");
+        if (!value.isBlank() && !value.equals("0")) cleaning.ask(Hidden.TEXT, value);
+    }
+
+    /** Returns its style. */
+    private String startCell(Tag cell) {
+        Map.Entry<Integer, Tag> own = columns.floorEntry(column);
+        column += cell.number("number-columns-repeated", 1);
+        cellHasText = false;
+        hideIf(cell.name().startsWith("covered") || (own != null && isCollapsed(own.getValue())), cell, Hidden.CELLS);
+        return own == null || !cell.get("style-name").isEmpty()
+                ? cell.get("style-name")
+                : own.getValue().get("default-cell-style-name");
+    }
+
+    private void applyStyle(Tag tag, String style) {
+        String display = property(style, "display");
+        if (tag.name().equals("table") && display.equals("false")) cleaning.ask(Hidden.SHEETS, tag.get("name"));
+        hideIf(display.equals("none") || display.equals("condition"), tag, Hidden.TEXT);
+        if (tag.name().equals("page") && property(style, "visibility").equals("hidden"))
+            cleaning.ask(Hidden.SLIDES, "");
+        if (POSITIVE_LENGTH.matcher(property(style, "clip")).find()) cleaning.ask(Hidden.CROPPED, "");
+        String letters = property(style, "use-window-font-color").equals("true") ? "auto" : property(style, "color");
+        if (!letters.isEmpty()) tag.attributes().put(LETTERS, letters);
+        String behind = property(style, "background-color");
+        if (behind.startsWith("#")) tag.attributes().put(BEHIND, behind);
+        // Any other shape or picture may lie behind a shape.
+        else if (!tag.get("width").isEmpty() || tag.name().endsWith("page"))
+            tag.attributes().put(BEHIND, "unknown");
+    }
+
+    private String property(String style, String name) {
+        Map<String, String> own = styles.get(style);
+        for (int step = 0; own != null && step < MAX_STYLES; step++) {
+            String value = own.get(name);
+            if (value != null) return value;
+            own = styles.get(own.getOrDefault("parent-style-name", ""));
+        }
+        return "";
+    }
+
+    private static boolean isCollapsed(Tag rowOrColumn) {
+        return rowOrColumn.get("visibility").equals("collapse")
+                || rowOrColumn.get("visibility").equals("filter");
+    }
+
+    private static void hideIf(boolean hidden, Tag tag, Hidden kind) {
+        if (hidden) tag.attributes().put(HIDDEN_AS, kind.name());
+    }
+}

@@ -1,0 +1,137 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.attribute;
+import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.child;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
+import org.w3c.dom.Element;
+
+/** Finds what is {@link Hidden} in the copy of an Office Open XML file. {@link HiddenInWord} judges a document's text. */
+final class HiddenInOpenXml implements XmlWalk {
+    private static final int MAX_COLUMNS = 1 << 14;
+
+    private final Cleaning cleaning;
+    private final BitSet blankStyles = new BitSet();
+    private final BitSet hiddenColumns = new BitSet();
+    private boolean inHiddenRow;
+    private int column;
+
+    private HiddenInOpenXml(Cleaning cleaning) {
+        this.cleaning = cleaning;
+    }
+
+    static void find(Map<String, byte[]> copy, Cleaning cleaning) throws IOException, XMLStreamException {
+        var search = new HiddenInOpenXml(cleaning);
+        byte[] styles = copy.get("xl/styles.xml");
+        if (styles != null) search.readCellStyles(XmlTree.parse(styles));
+        var word = new HiddenInWord(copy, cleaning);
+        for (var part : copy.entrySet()) {
+            if (part.getKey().matches("(.*/)?(embeddings|pivotCache)/.*")) cleaning.ask(Hidden.DATA, "");
+            if (part.getKey().endsWith(".xml")) search.walk(part.getValue());
+            if (WordStories.includes(part.getKey())) word.search(XmlTree.parse(part.getValue()));
+        }
+    }
+
+    @Override
+    public void start(Tag tag) {
+        switch (tag.name()) {
+            case "sheet" -> askIf(tag.get("state").matches("hidden|veryHidden"), Hidden.SHEETS, tag.get("name"));
+            case "scenario" -> cleaning.ask(Hidden.SHEETS, tag.get("name"));
+            case "worksheet" -> hiddenColumns.clear();
+            case "col" -> {
+                if (isHidden(tag, "width"))
+                    hiddenColumns.set(tag.number("min", 1), Math.min(tag.number("max", 1), MAX_COLUMNS) + 1);
+            }
+            case "row" -> {
+                inHiddenRow = isHidden(tag, "ht");
+                column = 0;
+            }
+            case "c" ->
+                column = tag.get("r").isEmpty()
+                        ? column + 1
+                        : tag.get("r")
+                                .chars()
+                                .takeWhile(Character::isUpperCase)
+                                .reduce(0, (sum, letter) -> 26 * sum + letter - '@');
+            case "sld" -> askIf(tag.get("show").matches("0|false"), Hidden.SLIDES, "");
+            case "cNvPr", "docPr" -> askIf(tag.isOn("hidden"), Hidden.SHAPES, "");
+            case "shape", "rect" -> askIf(tag.get("style").contains("visibility:hidden"), Hidden.SHAPES, "");
+            case "srcRect" -> askIf(anyPositive(tag, "l", "t", "r", "b"), Hidden.CROPPED, "");
+            case "imagedata" ->
+                askIf(anyPositive(tag, "cropleft", "croptop", "cropright", "cropbottom"), Hidden.CROPPED, "");
+            default -> {}
+        }
+    }
+
+    @Override
+    public void text(Tag tag, String text) {
+        if (tag.isWithin("c") && tag.isWithin("sheetData")) {
+            askIf(inHiddenRow || hiddenColumns.get(column), Hidden.CELLS, tag.inherited("r"));
+            String style = tag.inherited("s");
+            askIf(!style.isEmpty() && blankStyles.get(Integer.parseInt(style)), Hidden.TEXT, tag.inherited("r"));
+        } else {
+            // The number of its slide is a field, and not a run.
+            askIf(tag.isWithin("notes") && tag.isWithin("r"), Hidden.NOTES, text);
+        }
+    }
+
+    /** A cell looks empty if its format prints nothing, or its letters have the colour of its fill. */
+    private void readCellStyles(Element styles) {
+        List<String> blankFormats = listed(styles, "numFmts").stream()
+                .filter(format -> attribute(format, "formatCode").matches("[;\" ]+"))
+                .map(format -> attribute(format, "numFmtId"))
+                .toList();
+        List<String> letters = listed(styles, "fonts").stream()
+                .map(font -> child(font, "color").map(HiddenInOpenXml::colour).orElse("000000"))
+                .toList();
+        List<String> fills = listed(styles, "fills").stream()
+                .map(fill -> child(fill, "patternFill", "fgColor")
+                        .map(HiddenInOpenXml::colour)
+                        .orElse("FFFFFF"))
+                .toList();
+        int number = 0;
+        for (Element style : listed(styles, "cellXfs")) {
+            int font = Integer.parseInt("0" + attribute(style, "fontId"));
+            int fill = Integer.parseInt("0" + attribute(style, "fillId"));
+            blankStyles.set(
+                    number++,
+                    blankFormats.contains(attribute(style, "numFmtId"))
+                            || (font < letters.size()
+                                    && fill < fills.size()
+                                    && letters.get(font).equalsIgnoreCase(fills.get(fill))));
+        }
+    }
+
+    private static String colour(Element colour) {
+        String rgb = attribute(colour, "rgb");
+        String named =
+                attribute(colour, "theme") + "/" + attribute(colour, "indexed") + "/" + attribute(colour, "tint");
+        if (!rgb.isEmpty()) return rgb.substring(Math.max(0, rgb.length() - 6));
+        return switch (named) {
+            case "0//", "/1/", "/9/" -> "FFFFFF";
+            case "1//", "/0/", "/8/" -> "000000";
+            default -> named;
+        };
+    }
+
+    private static List<Element> listed(Element styles, String list) {
+        return child(styles, list).map(XmlTree::children).orElse(List.of());
+    }
+
+    private static boolean isHidden(Tag tag, String size) {
+        return tag.isOn("hidden") || tag.get(size).equals("0");
+    }
+
+    private static boolean anyPositive(Tag tag, String... edges) {
+        return Stream.of(edges).anyMatch(edge -> tag.get(edge).matches("[0.]*[1-9].*"));
+    }
+
+    private void askIf(boolean found, Hidden kind, String example) {
+        if (found) cleaning.ask(kind, example);
+    }
+}
