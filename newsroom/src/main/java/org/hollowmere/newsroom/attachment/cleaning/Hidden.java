@@ -9,6 +9,8 @@ import java.util.Locale;
 enum Hidden {
     NAMES,
     UNKNOWN_MEMBERS,
+    /** LibreOffice saves a deleted formula or frame to a Word document without the mark of its deletion. */
+    AMID_DELETED,
     SHEETS,
     /** Rows and columns that are hidden or filtered out. */
     CELLS,

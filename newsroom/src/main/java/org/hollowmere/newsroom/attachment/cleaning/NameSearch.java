@@ -57,6 +57,9 @@ public final class NameSearch {
     private static final int OVERLAP = 2 << 10;
     private static final int MAX_FOUND = 100;
 
+    /** A full name of this many letters is not part of other words by chance. */
+    private static final int DISTINCTIVE_LENGTH = 10;
+
     /** The {@code key} is its longest word, which is far quicker to look for than the pattern. */
     private record Name(String written, String key, Pattern spellings) {}
 
@@ -128,7 +131,11 @@ public final class NameSearch {
                 .distinct()
                 .collect(joining("|"));
         String key = Collections.max(words, Comparator.comparingInt(String::length));
-        names.add(new Name(name, key, Pattern.compile("(?<!" + CASED + ")(" + orders + ")(?!" + CASED + ")")));
+        boolean distinctive = words.size() > 1 && String.join("", words).length() >= DISTINCTIVE_LENGTH;
+        names.add(new Name(
+                name,
+                key,
+                Pattern.compile(distinctive ? orders : "(?<!" + CASED + ")(" + orders + ")(?!" + CASED + ")")));
     }
 
     private List<String> results(String ending, InputStream content) throws IOException {

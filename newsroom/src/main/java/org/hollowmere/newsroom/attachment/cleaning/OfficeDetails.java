@@ -35,6 +35,7 @@ final class OfficeDetails {
             "person displayName",
             "fileSharing userName",
             "header userName",
+            "pivotCacheDefinition refreshedBy",
             "userInfo name",
             "permStart ed",
             "customWorkbookView name",

@@ -25,7 +25,7 @@ import org.w3c.dom.Element;
 
 /**
  * Cleans Office Open XML and OpenDocument files, which are ZIP archives of XML. The copy has only the parts that are known
- * to be content and can be reached from the visible document, each filtered by {@link OfficeXml}. A part that is not known
+ * to be content and can be reached from the visible document, each filtered by its {@link PartRules}. A part that is not known
  * holds the file back. The copy is then searched again, and is trusted only if it names nobody and has no hidden address.
  */
 final class OfficeFiles {
@@ -35,26 +35,27 @@ final class OfficeFiles {
 
     private static final Pattern CONTENT =
             Pattern.compile("(word/(document|styles|numbering|fontTable|footnotes|endnotes|header|footer|settings)"
-                    + "|xl/(workbook|styles|sharedStrings|metadata|(work|chart)sheets/sheet|tables/table)"
+                    + "|xl/(workbook|styles|sharedStrings|metadata|(work|chart)sheets/sheet|tables/table"
+                    + "|ctrlProps/ctrlProps?|pivotTables/pivotTable|pivotCache/pivotCache(Definition|Records))"
                     + "|ppt/(presentation|tableStyles|(slide(Layout|Master)?|notes(Slide|Master)|handoutMaster)s/\\w+)"
                     + "|(word|xl|ppt)/(theme/theme(Override)?|charts/(chart|chartEx|colors|style)|drawings/drawing"
                     + "|diagrams/(data|layout|colors|quickStyle|drawing))"
-                    + "|(Object \\d+/)?(content|styles))\\d*\\.xml");
+                    + "|([^/]+/){0,3}(content|styles))\\d*\\.xml|xl/drawings/vmlDrawing\\d*\\.vml");
 
     /** These apply to the whole of the part that lists them. Any other must be cited by its id. */
     private static final Pattern IMPLICIT =
             Pattern.compile(".*/(styles|numbering|fontTable|footnotes|endnotes|settings|metadata"
-                    + "|sharedStrings|tableStyles|theme(Override)?|charts/(colors|style)"
+                    + "|sharedStrings|tableStyles|theme(Override)?|charts/(colors|style)|pivotTable|pivotCacheDefinition"
                     + "|(slideLayout|slideMaster|notesSlide|notesMaster)s/\\w+)\\d*\\.xml");
 
     /** These stay only if a part that stays still shows them. */
     private static final Pattern EMBEDDED =
-            Pattern.compile("((word|xl|ppt)/)?(media|embeddings)/.*|(Object \\d+/)?(Pictures|Media)/.*");
+            Pattern.compile("((word|xl|ppt)/)?(media|embeddings)/.*|([^/]+/){0,3}(Pictures|Media)/.*");
 
     /** Any comments have been found before. Excel makes its list of formulas anew. */
     private static final Pattern NOT_SHOWN = Pattern.compile(
             "(docProps|docMetadata|customXml|\\[trash]|_xmlsignatures|Thumbnails|Configurations2|ObjectReplacements|Fonts)/.*"
-                    + "|(Object \\d+/)?(meta\\.xml|settings\\.xml|manifest\\.rdf|Configurations2/.*)|layout-cache"
+                    + "|([^/]+/){0,3}(meta\\.xml|settings\\.xml|manifest\\.rdf|Configurations2/.*)|layout-cache"
                     + "|META-INF/\\w*signatures\\.xml"
                     + "|(word|xl|ppt)/((printerSettings|tags|fonts|glossary|webextensions|persons|changesInfos|revisions)/.*"
                     + "|(comments\\w*|people|webSettings|stylesWithEffects|intelligence\\d*|calcChain|presProps|viewProps"
@@ -72,8 +73,11 @@ final class OfficeFiles {
     private final BitSet usedStrings = new BitSet();
     private final WordStories stories;
 
+    /** By the folder of the document, or of an object in it. */
+    private final Map<String, OpenDocumentUses> uses = new HashMap<>();
+
     private OfficeFiles(Map<String, byte[]> original, Cleaning cleaning) throws IOException {
-        stories = new WordStories(original);
+        stories = new WordStories(original, cleaning);
         this.original = original;
         this.cleaning = cleaning;
     }
@@ -88,7 +92,7 @@ final class OfficeFiles {
     }
 
     static boolean isXml(String name) {
-        return name.endsWith(".xml") || name.endsWith(".rels") || name.endsWith(".rdf");
+        return name.endsWith(".xml") || name.endsWith(".rels") || name.endsWith(".rdf") || name.endsWith(".vml");
     }
 
     private byte[] clean() throws IOException, XMLStreamException {
@@ -143,16 +147,13 @@ final class OfficeFiles {
         if (part == null || copy.containsKey(name)) return;
         if (EMBEDDED.matcher(name).matches()) copyEmbedded(name, part);
         if (!CONTENT.matcher(name).matches()) return;
-        var rules = new OfficeXml(name, usedStrings);
-        copy.put(
-                name,
-                XmlFilter.apply(withoutAddresses(WordStories.includes(name) ? stories.asShown(part) : part), rules));
-        Set<String> cited = rules.references();
+        Set<String> cited = copyContent(name, part);
         references.put(name, cited);
         // OpenDocument cites a part, or the folder of an object, by its name.
         for (String target : original.containsKey("mimetype") ? cited : Set.<String>of()) {
             for (String inside : List.of("", "/content.xml", "/styles.xml")) reach(folderOf(name) + target + inside);
         }
+        if (name.endsWith("/content.xml")) copyWindow(folderOf(name) + "settings.xml");
         Map<String, String> related = relationshipsOf(name);
         for (var target : related.entrySet()) {
             if (!cited.contains(target.getKey())) continue;
@@ -167,6 +168,36 @@ final class OfficeFiles {
         for (String target : related.values()) {
             if (IMPLICIT.matcher(target).matches()) reach(target);
         }
+    }
+
+    /** Returns what the copy cites. */
+    private Set<String> copyContent(String name, byte[] part) throws IOException, XMLStreamException {
+        PartRules rules;
+        byte[] accepted;
+        if (original.containsKey("mimetype")) {
+            OpenDocumentUses used = uses.get(folderOf(name));
+            if (used == null) used = new OpenDocumentUses(original, folderOf(name));
+            uses.put(folderOf(name), used);
+            var own = new OpenDocumentXml(used);
+            rules = own;
+            accepted = own.withoutDeletedRows(part);
+        } else {
+            rules = new OfficeXml(name, usedStrings);
+            accepted = WordStories.includes(name) ? stories.asShown(part) : part;
+        }
+        copy.put(name, XmlFilter.apply(withoutAddresses(accepted), rules));
+        return rules.references();
+    }
+
+    /** Of an embedded document's settings, those that say which piece of it is shown. */
+    private void copyWindow(String name) throws IOException {
+        byte[] part = original.get(name);
+        if (part == null) return;
+        Element settings = XmlTree.parse(part);
+        for (Element item : XmlTree.all(settings, "config-item", "config-item-map-named")) {
+            if (!XmlTree.attribute(item, "name").matches("VisibleArea\\w+|ViewId|ActiveTable")) XmlTree.remove(item);
+        }
+        copy.put(name, XmlTree.write(settings));
     }
 
     /** The parts that it lists, by their ids. */

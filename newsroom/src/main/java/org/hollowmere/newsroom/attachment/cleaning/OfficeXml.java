@@ -1,7 +1,6 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -12,17 +11,17 @@ import org.hollowmere.newsroom.attachment.cleaning.XmlFilter.Action;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What stays of a part that has an office file's content. Tracked changes are accepted. Of the parts that describe the whole
+ * What stays of a part that has an Office Open XML file's content. Insertions are accepted. Of the parts that describe the whole
  * file only listed elements stay. From the others go the history of edits, the numbers that tie a file to its other
  * versions, the hashes of passwords, and what a picture was called.
  */
-final class OfficeXml implements XmlFilter.Rules {
+final class OfficeXml implements PartRules {
     private static final Map<String, Set<String>> ONLY_THESE = Map.of(
             "word/settings.xml",
             names(
                     "evenAndOddHeaders mirrorMargins defaultTabStop autoHyphenation displayBackgroundShape footnotePr endnotePr compat mathPr"),
             "xl/workbook.xml",
-            names("workbookPr bookViews sheets definedNames calcPr"),
+            names("workbookPr bookViews sheets definedNames calcPr pivotCaches"),
             "ppt/presentation.xml",
             names(
                     "sldMasterIdLst notesMasterIdLst handoutMasterIdLst sldIdLst sldSz notesSz defaultTextStyle custShowLst"));
@@ -37,18 +36,12 @@ final class OfficeXml implements XmlFilter.Rules {
                     + " delText delInstrText tblCaption tblDescription"
                     + " customXmlDelRangeEnd smartTagPr customXmlPr rsid nsid tmpl proofErr permStart permEnd dataBinding"
                     + " embedRegular embedBold embedItalic embedBoldItalic printerSettings custDataLst sheetProtection protectedRanges"
-                    + " customSheetViews tracked-changes change change-start change-end font-face-src");
+                    + " customSheetViews");
 
-    private static final Pattern UNSEEN_ATTRIBUTES =
-            Pattern.compile("rsid\\w*|paragraph-rsid|paraId|textId|anchorId|editId|tplc"
-                    + "|durableId|uid|user|codeName|protection-key.*|printer-name");
+    private static final Pattern UNSEEN_ATTRIBUTES = Pattern.compile(
+            "rsid\\w*|paraId|textId|anchorId|editId|tplc" + "|durableId|uid|user|codeName|refreshed(By|Date.*)");
 
     private static final Set<String> PICTURES = names("docPr cNvPr imagedata theme clrScheme fontScheme fmtScheme");
-
-    /** OpenDocument's fields that a viewer would compute again from the properties, the file's name or its own user. */
-    private static final Pattern FROZEN_FIELDS = Pattern.compile("title|subject|description|keywords|user-defined"
-            + "|(initial-)?creator|(creation|modification|print)-(date|time)|printed-by|editing-(cycles|duration)"
-            + "|(file|template|author)-name|author-initials|sender-.*|database-(display|name|row-number)");
 
     private final String part;
     private final Set<String> references = new HashSet<>();
@@ -57,17 +50,14 @@ final class OfficeXml implements XmlFilter.Rules {
     private boolean inCellOfString;
     private String element = "";
 
-    /** The last element that began at each depth, which for the depth of a new one is its elder sibling. */
-    private final Map<Integer, String> lastAtDepth = new HashMap<>();
-
     /** @param usedStrings the numbers of a workbook's shared strings that cells show, to which each sheet adds */
     OfficeXml(String part, BitSet usedStrings) {
         this.part = part;
         this.usedStrings = usedStrings;
     }
 
-    /** The ids of relationships, or for OpenDocument the names of parts, that the copy uses. */
-    Set<String> references() {
+    @Override
+    public Set<String> references() {
         return references;
     }
 
@@ -75,14 +65,10 @@ final class OfficeXml implements XmlFilter.Rules {
     public Action element(XMLStreamReader xml, int depth) {
         String name = xml.getLocalName();
         element = name;
-        String elder = lastAtDepth.put(depth, name);
-        lastAtDepth.remove(depth + 1);
         String namespace = String.valueOf(xml.getNamespaceURI());
         if (name.equals("c")) inCellOfString = "s".equals(xml.getAttributeValue(null, "t"));
         if (name.equals("si") && depth == 1) return usedStrings.get(strings++) ? Action.KEEP : Action.EMPTY;
-        // A frame's later children stand in for its first, in programs that cannot show that.
-        if (name.equals("image") && ("table".equals(elder) || "object".equals(elder))) return Action.DROP;
-        if (namespace.endsWith(":text:1.0") && FROZEN_FIELDS.matcher(name).matches()) return Action.UNWRAP;
+        if (name.equals("binData")) throw new HeldBack(Verdict.UNKNOWN_PART, "w:binData");
         if (name.equals("moveTo") && namespace.contains("/drawingml/")) return Action.KEEP;
         Set<String> listed = depth == 1 ? ONLY_THESE.get(part) : null;
         if (listed != null) return listed.contains(name) ? Action.KEEP : Action.DROP;
@@ -99,16 +85,24 @@ final class OfficeXml implements XmlFilter.Rules {
                 || name.equalsIgnoreCase("relid")) {
             // Its target is the printer's settings.
             if (element.getLocalPart().equals("pageSetup")) return null;
-            references.add(value.replaceAll("^\\./|/$", ""));
+            references.add(value);
         } else if (PICTURES.contains(element.getLocalPart()) && name.matches("name|descr|title")) {
             return "";
+        } else if (element.getLocalPart().equals("definedName") && name.matches("comment|description|help")) {
+            return null;
+        } else if (name.equals("alt")) {
+            return null;
+        } else if (element.getLocalPart().equals("fld") && name.equals("type") && value.matches("file\\d?|author")) {
+            // A field of no type keeps its words.
+            return null;
         }
         return name.length() > 2 && UNSEEN_ATTRIBUTES.matcher(name).matches() ? null : value;
     }
 
     @Override
-    public void text(String text) {
+    public String text(String text) {
         if (inCellOfString && element.equals("v") && !text.isBlank()) usedStrings.set(Integer.parseInt(text.strip()));
+        return text;
     }
 
     /**

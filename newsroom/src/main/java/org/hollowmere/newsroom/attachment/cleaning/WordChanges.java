@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
 
@@ -26,8 +27,24 @@ final class WordChanges {
 
     private WordChanges() {}
 
-    static void accept(Element story) {
+    /** Returns the formulas and frames that stay, though their author may have deleted them. */
+    static List<Element> accept(Element story) {
+        Set<Element> doubtful = all(story, "oMath", "txbxContent").stream()
+                .filter(WordChanges::isAmidDeleted)
+                .collect(Collectors.toSet());
         new WordChanges().acceptIn(story);
+        return all(story, "oMath", "txbxContent").stream()
+                .filter(doubtful::contains)
+                .filter(WordChanges::hasContent)
+                .toList();
+    }
+
+    /** LibreOffice writes an empty deletion before a deleted formula, and a frame at the end of its paragraph. */
+    private static boolean isAmidDeleted(Element object) {
+        return ancestor(object, "p").stream()
+                .flatMap(paragraph -> children(paragraph).stream())
+                .filter(child -> is(child, "del"))
+                .anyMatch(deletion -> is(object, "txbxContent") || !hasContent(deletion));
     }
 
     private void acceptIn(Element story) {
@@ -42,6 +59,12 @@ final class WordChanges {
         }
         removeThoseWithout(story, "tr", "tc");
         removeThoseWithout(story, "tbl", "tr");
+        for (Element paragraph : joinedToNext) {
+            // LibreOffice marks no row of a table that lies within a deleted passage.
+            Element table = next(paragraph);
+            if (table != null && is(table, "tbl") && !hasContent(table) && joinedToNext.containsAll(all(table, "p")))
+                remove(table);
+        }
         joinedToNext.forEach(WordChanges::joinToNext);
         for (Element holder : holdersOfRuns) {
             if (!hasContent(holder) && all(holder, "p").isEmpty()) remove(holder);

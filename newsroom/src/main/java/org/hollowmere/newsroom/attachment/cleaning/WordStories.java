@@ -19,12 +19,14 @@ import org.w3c.dom.Element;
 final class WordStories {
     private static final Pattern STORY = Pattern.compile("word/(document|footnotes|endnotes|header|footer)\\d*\\.xml");
 
+    private final Cleaning cleaning;
     private final boolean evenPagesDiffer;
 
     /** Such as "footnoteReference 2". */
     private final Set<String> citedNotes = new HashSet<>();
 
-    WordStories(Map<String, byte[]> parts) throws IOException {
+    WordStories(Map<String, byte[]> parts, Cleaning cleaning) throws IOException {
+        this.cleaning = cleaning;
         byte[] settings = parts.get("word/settings.xml");
         evenPagesDiffer = settings != null && isOn(XmlTree.parse(settings), "evenAndOddHeaders");
     }
@@ -51,7 +53,7 @@ final class WordStories {
         // The properties from before a change may have marks of their own.
         all(story, "rPrChange", "pPrChange", "sectPrChange", "trPrChange", "tcPrChange")
                 .forEach(XmlTree::remove);
-        WordChanges.accept(story);
+        for (Element kept : WordChanges.accept(story)) cleaning.ask(Hidden.AMID_DELETED, kept.getTextContent());
         WordFields.freeze(story);
         removeUnusedHeaders(story);
         for (Element mark : all(story, "footnoteReference", "endnoteReference")) {

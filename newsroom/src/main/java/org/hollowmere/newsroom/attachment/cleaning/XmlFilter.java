@@ -38,8 +38,10 @@ final class XmlFilter {
         @Nullable
         String attribute(QName element, QName attribute, String value) throws IOException;
 
-        /** Hears the text that stays. */
-        default void text(String text) {}
+        /** What to write in its place. */
+        default String text(String text) {
+            return text;
+        }
     }
 
     /** An open element. One that was unwrapped has no name, and leaves its namespaces for its children to declare. */
@@ -89,8 +91,7 @@ final class XmlFilter {
                 end();
             } else if (xml.isCharacters() && !open.isEmpty()) {
                 closeStartTag();
-                rules.text(xml.getText());
-                escape(xml.getText(), false);
+                escape(rules.text(xml.getText()), false);
             }
         }
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads XML of any size, keeping only the elements that are open. All names are local ones. */
 interface XmlWalk {
-    /** @param attributes a walk may add its own, for {@link #inherited} */
+    /** An open element. A walk may add attributes of its own, for {@link #inherited}. */
     record Tag(
             String name,
             Map<String, String> attributes,

@@ -1,0 +1,139 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import javax.xml.namespace.QName;
+import javax.xml.stream.XMLStreamReader;
+import org.hollowmere.newsroom.attachment.cleaning.XmlFilter.Action;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+
+/**
+ * What stays of a part of an OpenDocument file. What was deleted lies apart from the text, so changes are accepted by dropping
+ * their record and their marks. What is declared and not used goes, and so do the descriptions and names of pictures.
+ */
+final class OpenDocumentXml implements PartRules {
+    private static final Set<String> UNSEEN_ELEMENTS = Set.of(
+            "tracked-changes",
+            "change",
+            "change-start",
+            "change-end",
+            "font-face-src",
+            "script",
+            "table-source",
+            "cell-range-source",
+            "section-source");
+
+    private static final Pattern UNSEEN_ATTRIBUTES =
+            Pattern.compile("(paragraph-)?rsid|protection-key.*|printer-name|description");
+
+    /** A viewer would compute these again from the properties, the file's name, a database or its own user. */
+    private static final Pattern FROZEN_FIELDS = Pattern.compile("title|subject|description|keywords|user-defined"
+            + "|(initial-)?creator|(creation|modification|print)-(date|time)|printed-by|editing-(cycles|duration)"
+            + "|(file|template|author)-name|author-initials|sender-.*|database-(display|name|row-number|next|row-select)"
+            + "|conditional-text");
+
+    private static final Pattern SHAPES = Pattern.compile(
+            "frame|g|rect|line|poly(line|gon)|path|circle|ellipse|connector|caption|measure|control|custom-shape");
+    private static final Pattern HEADER = Pattern.compile("(header|footer)(-left|-first)?");
+    private static final Set<String> DECLARATIONS =
+            Set.of("user-field-decl", "fill-image", "header-decl", "footer-decl", "date-time-decl");
+
+    /** What Calc saves for a field of a header, in place of its words. */
+    private static final String NOT_COMPUTED = "???";
+
+    private final OpenDocumentUses uses;
+    private final Set<String> references = new HashSet<>();
+
+    /** The last element that began at each depth, which for the depth of a new one is its elder sibling. */
+    private final Map<Integer, String> lastAtDepth = new HashMap<>();
+
+    private boolean pageIsUsed;
+    private boolean inTitle;
+
+    OpenDocumentXml(OpenDocumentUses uses) {
+        this.uses = uses;
+    }
+
+    /** A deleted row stays in its table, with nothing in it but the marks of its cells' deletions. */
+    byte[] withoutDeletedRows(byte[] part) throws IOException {
+        if (uses.stylesOfTrackedRows().isEmpty()) return part;
+        Element root = XmlTree.parse(part);
+        for (Element row : XmlTree.all(root, "table-row")) {
+            if (uses.stylesOfTrackedRows().contains(XmlTree.attribute(row, "style-name"))
+                    && row.getTextContent().isBlank()
+                    && XmlTree.all(row, "change-start").isEmpty()
+                    && !XmlTree.all(row, "change").isEmpty()) {
+                XmlTree.remove(row);
+            }
+        }
+        for (Element table : XmlTree.all(root, "table")) {
+            if (XmlTree.all(table, "table-row").isEmpty()) XmlTree.remove(table);
+        }
+        return XmlTree.write(root);
+    }
+
+    @Override
+    public Set<String> references() {
+        return references;
+    }
+
+    @Override
+    public Action element(XMLStreamReader xml, int depth) {
+        String name = xml.getLocalName();
+        String elder = lastAtDepth.put(depth, name);
+        lastAtDepth.remove(depth + 1);
+        inTitle = name.equals("title");
+        if (UNSEEN_ELEMENTS.contains(name)) return Action.DROP;
+        if (name.equals("binary-data")) throw new HeldBack(Verdict.UNKNOWN_PART, "office:binary-data");
+        if (DECLARATIONS.contains(name)) return keptIf(isUsed(xml));
+        if (name.equals("master-page")) pageIsUsed = isUsed(xml);
+        if ("master-page".equals(lastAtDepth.get(depth - 1))
+                && HEADER.matcher(name).matches()) {
+            return pageIsUsed && !"false".equals(xml.getAttributeValue(null, "display")) ? Action.KEEP : Action.EMPTY;
+        }
+        // A frame's later children stand in for its first, in programs that cannot show that.
+        if (name.equals("image")) return keptIf(!"table".equals(elder) && !"object".equals(elder));
+        if (!String.valueOf(xml.getNamespaceURI()).endsWith(":text:1.0")) {
+            return keptIf(!((inTitle || name.equals("desc"))
+                    && String.valueOf(xml.getNamespaceURI()).contains(":svg-compatible:")));
+        }
+        boolean frozen = FROZEN_FIELDS.matcher(name).matches()
+                || (isClock(name) && "true".equals(xml.getAttributeValue(null, "fixed")));
+        return frozen ? Action.UNWRAP : Action.KEEP;
+    }
+
+    @Override
+    public @Nullable String attribute(QName element, QName attribute, String value) {
+        String name = attribute.getLocalPart();
+        if (name.equals("href")) references.add(value.replaceAll("^\\./|/$", ""));
+        boolean unseen = UNSEEN_ATTRIBUTES.matcher(name).matches()
+                || (name.equals("name")
+                        && SHAPES.matcher(element.getLocalPart()).matches()
+                        && !uses.isUsed(value))
+                // When it was saved, by its owner's clock.
+                || (isClock(element.getLocalPart()) && name.endsWith("-value"));
+        return unseen ? null : value;
+    }
+
+    @Override
+    public String text(String text) {
+        return inTitle && text.equals(NOT_COMPUTED) ? uses.title() : text;
+    }
+
+    private boolean isUsed(XMLStreamReader declaration) {
+        return uses.isUsed(String.valueOf(declaration.getAttributeValue(null, "name")));
+    }
+
+    private static boolean isClock(String element) {
+        return element.equals("date") || element.equals("time");
+    }
+
+    private static Action keptIf(boolean shown) {
+        return shown ? Action.KEEP : Action.DROP;
+    }
+}

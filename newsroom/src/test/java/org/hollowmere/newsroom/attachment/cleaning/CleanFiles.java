@@ -1,0 +1,36 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/**
+ * For verify/office, which has too many files to start a process for each. It reads lines of an original's path, a tab and its
+ * copy's path, and answers each with the verdict and the outcome.
+ */
+public final class CleanFiles {
+    private CleanFiles() {}
+
+    public static void main(String[] arguments) throws IOException {
+        var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+            String[] paths = line.split("\t", -1);
+            var cleaning = new Cleaning(new Scratch(UUID.randomUUID()));
+            try {
+                Copy copy = cleaning.cleanAndSearch(Original.of(Files.readAllBytes(Path.of(paths[0]))));
+                Files.write(Path.of(paths[1]), copy.bytes());
+                System.out.println(cleaning.verdict() + " " + cleaning.outcome());
+            } catch (IOException | RuntimeException e) {
+                if (!(e instanceof HeldBack)) e.printStackTrace();
+                System.out.println(HeldBack.by(e).verdict + " " + HeldBack.by(e).outcome);
+            } finally {
+                cleaning.scratch.remove();
+            }
+        }
+    }
+}
