@@ -17,6 +17,7 @@ import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.DeskKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -211,7 +212,7 @@ class OverdueTipTest {
     }
 
     @Test
-    void butJunkThatWasSealedToNobodyIsLetGo() throws Exception {
+    void junkThatWasSealedToNobodyIsLetGoWhenItsRoomIsNeeded() throws Exception {
         moveTo(5);
         HostGroup hosts = newsroom.dial();
         var junk = new Letter(source.thread(), null, 0, 0, hosts.dayForWriting(), "junk", List.of(), null);
@@ -220,8 +221,12 @@ class OverdueTipTest {
                 hosts, SealedLetter.tip(junk, source, nobody, false, new SecureRandom()), Upload.ProgressListener.NONE);
         newsroom.sync(ada);
         moveTo(40);
-
         newsroom.sync(ada);
+        assertThat(newsroom.recordsAt(1, NewsroomRecord.Kind.FETCHED)).isEmpty();
+
+        long bytes = newsroom.host(1).store().read(disk -> disk.bytesOf(Records.LETTERS));
+        for (int host = 1; host <= 3; host++) newsroom.stop(host);
+        for (int host = 1; host <= 3; host++) newsroom.start(host, 10 * bytes);
 
         awaitNoMail();
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -306,15 +307,34 @@ public final class Inbox {
         return unchanged;
     }
 
-    /** This inbox's threads of which the {@code other} has a reply that this one lacks. */
+    /** The threads of which the {@code other} has a reply that this one lacks, unless it went with its whole thread. */
     public List<ThreadId> lackingRepliesOf(Inbox other) {
+        return threadsLacking(
+                other,
+                entry -> entry.reply()
+                        && !(seen.isIn(State.DELETED, entry.id())
+                                && index.entriesOf(entry.thread()).isEmpty()));
+    }
+
+    /** The same for tips, unless they are known to be deleted. */
+    public List<ThreadId> lackingTipsOf(Inbox other) {
+        return threadsLacking(other, entry -> !entry.reply() && !seen.isIn(State.DELETED, entry.id()));
+    }
+
+    /** Whether the hosts have shown this desk one of the {@code other}'s tips, and it did not open. */
+    public boolean failedToOpenTipOf(Inbox other) {
+        return !threadsLacking(other, entry -> !entry.reply() && seen.isIn(State.UNOPENED, entry.id()))
+                .isEmpty();
+    }
+
+    private List<ThreadId> threadsLacking(Inbox other, Predicate<Entry> counts) {
         List<Entry> theirs = other.entries();
         synchronized (this) {
             return theirs.stream()
-                    .filter(entry -> entry.reply() && index.get(entry.id()).isEmpty())
+                    .filter(entry -> index.get(entry.id()).isEmpty())
+                    .filter(counts)
                     .map(Entry::thread)
                     .distinct()
-                    .filter(thread -> !index.entriesOf(thread).isEmpty())
                     .toList();
         }
     }

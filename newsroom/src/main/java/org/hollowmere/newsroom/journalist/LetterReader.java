@@ -106,8 +106,8 @@ final class LetterReader implements MailFetch.Reader {
         boolean mayBeReplayed =
                 !seen.has(item.id()) && header.expires() <= today.latest() && seen.mayHaveForgotten(header.expires());
         if (mayBeReplayed && today.hasExpired(header.expires())) {
-            // This desk had it, and the hosts have lost the mark that said so.
-            seen.put(Map.of(item.id(), Seen.of(header, State.OPENED)));
+            // It is not shown, since this desk may have deleted it. It is released only if it is in the inbox.
+            seen.put(Map.of(item.id(), Seen.of(header, State.NOT_RECORDED)));
         } else if (mayBeReplayed || today.isInFuture(header.day())) {
             // In the first case both clocks have been past its expiry, and one has gone back.
             hasPostponed = true;

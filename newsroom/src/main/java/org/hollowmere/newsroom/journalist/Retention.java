@@ -3,27 +3,19 @@ package org.hollowmere.newsroom.journalist;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.FetchMark;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.journalist.SeenItems.Seen;
 import org.hollowmere.newsroom.journalist.SeenItems.State;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Today;
-import org.hollowmere.store.wire.Encoding;
 
 /**
  * Hosts keep a letter past its date until a desk has released it with a {@link FetchMark}. So a desk releases what it has, and
@@ -32,17 +24,6 @@ import org.hollowmere.store.wire.Encoding;
 record Retention(JournalistStore desk, HostGroup hosts) {
     /** Hosts that cannot be read must not keep a key alive for ever, so it is erased this long after its date in any case. */
     static final int MAX_OVERDUE_DAYS = 365;
-
-    /** This desk's prekeys have been on the hosts for every day from the first to the last. */
-    private record Published(int firstDay, int lastDay, int generation) {
-        static Published read(WireReader in) throws Malformed {
-            return new Published(Encoding.number(in), Encoding.number(in), Encoding.number(in));
-        }
-
-        void write(WireWriter out) {
-            out.u32(firstDay).u32(lastDay).u32(generation);
-        }
-    }
 
     /** @param fetched what is known of a fetch that began {@code then}, or of one that failed */
     void eraseAfter(Assurance fetched, Today then) throws Problem, IOException {
@@ -58,26 +39,13 @@ record Retention(JournalistStore desk, HostGroup hosts) {
         desk.inbox().seen().forgetExpired(day - delay, day - MAX_OVERDUE_DAYS);
     }
 
-    /** Call this once the hosts have confirmed all of the prekeys. */
-    void onPublished(List<WeeklyPrekey> prekeys, Today today) throws IOException {
-        WeeklyPrekey last = prekeys.getLast();
-        Optional<Published> before = published();
-        int firstDay = before.filter(it -> it.lastDay >= today.latest() && it.generation == last.generation())
-                .map(Published::firstDay)
-                // A writer's clock may be a day ahead.
-                .orElse(today.latest() + 2);
-        var now = new Published(firstDay, (last.week() + 1) * Days.PER_WEEK - 1, last.generation());
-        if (!before.equals(Optional.of(now))) desk.vault().put(Vault.Kind.PUBLISHED, null, now::write);
-    }
-
     /**
      * Releases the letters that the desk has with their files, which also ends the hosts' daily notice. One that it cannot open
-     * may be a colleague's. It is released once it has expired, and only if every true letter of its day was sealed to this desk.
+     * is never released: nothing tells junk from a tip for a colleague, a removed desk or a backup.
      */
     void release(Roster roster) throws Problem, IOException {
         Inbox inbox = desk.inbox();
         Today today = hosts.today();
-        int readerSince = published().map(Published::firstDay).orElse(Integer.MAX_VALUE);
         Set<ItemId> lackingFiles = inbox.lackingFiles(today.earliest()).stream()
                 .map(ThreadIndex.Entry::id)
                 .collect(Collectors.toSet());
@@ -85,9 +53,7 @@ record Retention(JournalistStore desk, HostGroup hosts) {
         inbox.seen().all().forEach((id, seen) -> {
             boolean isDue = switch (seen.state()) {
                 case OPENED, NOT_RECORDED -> !lackingFiles.contains(id) && !inbox.mayBeUnopened(id);
-                case UNOPENED ->
-                    today.hasExpired(seen.expires()) && roster.oldestStoredDay(seen.expires() - 1) >= readerSince;
-                case RELEASED, DELETED -> false;
+                case UNOPENED, RELEASED, DELETED -> false;
             };
             if (isDue) released.put(id, seen.as(State.RELEASED));
         });
@@ -99,9 +65,5 @@ record Retention(JournalistStore desk, HostGroup hosts) {
             released.keySet().removeIf(id -> inbox.seen().isIn(State.DELETED, id));
             inbox.seen().put(released);
         }
-    }
-
-    private Optional<Published> published() throws IOException {
-        return desk.vault().get(Vault.Kind.PUBLISHED, null, Published::read);
     }
 }

@@ -24,7 +24,7 @@ final class SeenItems {
         RELEASED,
         /** The hosts have its tombstone. */
         DELETED,
-        /** An earlier version did not say whether it had opened. */
+        /** The desk has forgotten whether it opened, or an earlier version did not say. */
         NOT_RECORDED
     }
 

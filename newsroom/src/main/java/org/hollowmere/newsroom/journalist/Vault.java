@@ -84,7 +84,7 @@ final class Vault implements Closeable {
 
     /** Only earlier versions wrote these. They go at the first check. */
     static final Set<Kind> OBSOLETE =
-            Set.of(Kind.ROSTER, Kind.CURSOR, Kind.CHECKPOINT, Kind.CANARY, Kind.EPOCH, Kind.LOST_MAIL);
+            Set.of(Kind.ROSTER, Kind.CURSOR, Kind.CHECKPOINT, Kind.CANARY, Kind.EPOCH, Kind.LOST_MAIL, Kind.PUBLISHED);
 
     @FunctionalInterface
     interface Visitor {
