@@ -2,9 +2,12 @@ package org.hollowmere.node.bridge;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.NoiseChannel;
 import org.hollowmere.core.time.Timer;
@@ -72,6 +75,9 @@ final class BridgeClient implements Lane.Listener {
     private final Consumer<Parcel> receiver;
     private final Lanes lanes = new Lanes();
     private final List<Dial> dials = new ArrayList<>();
+    /** The routes of the bridges that have been left since a relay last answered. */
+    private final Set<Integer> left = new HashSet<>();
+
     private final Timer check;
     private byte[] secret;
     private byte[] run;
@@ -168,6 +174,7 @@ final class BridgeClient implements Lane.Listener {
         asleep = false;
         secret = Bytes.random(random, Crypto.KEY);
         run = Bytes.random(random, Crypto.KEY);
+        left.clear();
         tried = failures = 0;
         pauseMillis = MIN_PAUSE_MILLIS;
         workedAt = nextDialAt = timers.now();
@@ -190,6 +197,7 @@ final class BridgeClient implements Lane.Listener {
     @Override
     public void onParcel(Parcel parcel) {
         forgetUnanswered();
+        left.clear();
         receiver.accept(parcel);
     }
 
@@ -231,24 +239,35 @@ final class BridgeClient implements Lane.Listener {
         if (working + dials.size() < LANES || working == 0) check.noLaterThan(Math.max(nextDialAt, now + 1));
     }
 
-    /** The route in use comes first, since its bridge still has this session's port. */
+    /**
+     * The route in use comes first, since its bridge still has this session's port. One that was left waits until the others have
+     * failed, since it would win the race against any that is further away.
+     */
     private void search() {
         if (dials.size() >= MAX_DIALS) dials.getFirst().fail("it did not answer");
+        while (failures < routes.size() - left.size() && left.contains((current + tried) % routes.size())) tried++;
         dial((current + tried++) % routes.size());
         long expected = Math.max(5 * lanes.roundTripMillis(), 2 * lastDialMillis);
-        long gap = connections == 0 ? NEXT_ROUTE_MILLIS : Math.max(MIN_NEXT_ROUTE_MILLIS, expected);
+        long gap = Math.max(connections == 0 || !left.isEmpty() ? NEXT_ROUTE_MILLIS : MIN_NEXT_ROUTE_MILLIS, expected);
         nextDialAt = timers.now() + Math.min(gap * (1 + tried / MAX_DIALS), MAX_PAUSE_MILLIS);
     }
 
     /** For another bridge, if there is one. */
     private void leave() {
         forgetUnanswered();
+        List<Integer> own = IntStream.range(0, routes.size())
+                .filter(route -> routes.get(route).card() == routes.get(current).card())
+                .boxed()
+                .toList();
+        if (own.size() == routes.size()) return;
+        left.addAll(own);
+        if (left.size() == routes.size()) left.retainAll(own);
         for (int step = 1; step < routes.size(); step++) {
             int next = (current + step) % routes.size();
-            if (routes.get(next).card() == routes.get(current).card()) continue;
+            if (left.contains(next)) continue;
             dropAll();
             current = next;
-            tried = 0;
+            tried = failures = 0;
             nextDialAt = timers.now();
             return;
         }

@@ -11,6 +11,8 @@ import org.hollowmere.node.bridge.VirtualBridges.Site;
 import org.hollowmere.node.bridge.VirtualBridges.User;
 import org.hollowmere.node.bridge.VirtualBridges.Wire;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BridgeClientTest {
     /** After so long a silence, a link to a guard fails. */
@@ -118,6 +120,28 @@ class BridgeClientTest {
         first.cutOff = true;
 
         assertThat(user.reach(relay)).isLessThan(8_000);
+    }
+
+    /** The useless ones were dialled again, opened first, and cancelled the dial to the good one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 4_000})
+    void bridgesThatPassNothingOnDoNotOutrunOneThatIsFurtherAway(int distanceMillis) throws Malformed {
+        user.client.close();
+        first.cutOff = second.cutOff = true;
+        Site far = network.new Site();
+        far.distanceMillis = distanceMillis;
+
+        assertThat(network.new User(first, far).reach(relay)).isLessThan(8_000 + distanceMillis);
+        assertThat(network.new User(first, second, far).reach(relay)).isLessThan(15_000 + distanceMillis);
+    }
+
+    @Test
+    void oneThatWasLeftIsUsedAgainIfNoOtherAnswers() throws Malformed {
+        first.cutOff = second.frozen = true;
+        user.reach(relay);
+        first.cutOff = false;
+
+        assertThat(user.reach(relay)).isLessThan(20_000);
     }
 
     @Test

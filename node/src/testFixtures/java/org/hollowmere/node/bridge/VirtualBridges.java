@@ -102,6 +102,9 @@ final class VirtualBridges {
         /** It takes connections, and sends no UDP. */
         boolean cutOff;
 
+        /** Added to each dial. */
+        int distanceMillis;
+
         /** It neither answers a dial nor refuses it. */
         boolean frozen;
 
@@ -314,7 +317,7 @@ final class VirtualBridges {
             wire.client.listener = listener;
             site.wires.add(wire);
             if (site.frozen) return wire.client;
-            timers.after(dialMillis, () -> {
+            timers.after(dialMillis + site.distanceMillis, () -> {
                 if (!wire.client.open) return;
                 if (site.bridge == null) wire.reset();
                 else
