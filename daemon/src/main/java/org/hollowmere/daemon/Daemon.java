@@ -64,6 +64,7 @@ public final class Daemon implements AutoCloseable {
     private final RouterLoop loop;
     private final Worker disk;
     private final Mailboxes mailboxes;
+    private final ApiServer api;
     private final Upkeep upkeep;
     private final TrafficMeter traffic;
 
@@ -92,7 +93,7 @@ public final class Daemon implements AutoCloseable {
                 () -> Stream.of(host.map(NewsroomHost::warnings), mailHost.map(MailHost::warnings))
                         .flatMap(warnings -> warnings.orElse(List.of()).stream())
                         .toList();
-        parts.push(ApiServer.open(
+        api = ApiServer.open(
                 new Services(
                         loop,
                         directory,
@@ -106,7 +107,8 @@ public final class Daemon implements AutoCloseable {
                         traffic,
                         role,
                         settings.testnet()),
-                memory));
+                memory);
+        parts.push(api);
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
     }
@@ -167,6 +169,7 @@ public final class Daemon implements AutoCloseable {
     @Override
     public void close() {
         try {
+            loop.execute(api::refuseWaitingSends);
             loop.execute(loop.destinations()::closeAll);
             loop.execute(this::drain);
             loop.execute(upkeep::savePeers);

@@ -3,6 +3,7 @@ package org.hollowmere.daemon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
+import org.hollowmere.client.Refusal;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
@@ -25,14 +27,7 @@ class SleepIT {
     @Test
     void mailWaitsInBothDirectionsUntilTheDeviceIsWoken(@TempDir Path data) throws Exception {
         String token = Files.readString(NETWORK.mailHosts().token());
-        try (Run router = Run.start(
-                        "router",
-                        "--testnet",
-                        "--sleep",
-                        "--sleep-seconds=86400",
-                        "--data=" + data,
-                        "--listen=127.0.0.1:" + FreePorts.next(),
-                        "--bootstrap=" + NETWORK.testnet().directory().resolve("bootstrap"));
+        try (Run router = sleeper(data);
                 Client friend = NETWORK.connect(0)) {
             friend.openMailbox("friend", token);
             router.awaitLine("Joined the network");
@@ -57,6 +52,42 @@ class SleepIT {
                 assertThat(next(friend, Event.Message.class).from()).isEqualTo(address);
             }
         }
+    }
+
+    /** It got no reply, so `send` said that the message may have arrived. */
+    @Test
+    void whatWaitsForACallIsRefusedWhenTheRouterStops(@TempDir Path data) throws Exception {
+        try (Run router = sleeper(data);
+                Client friend = NETWORK.connect(0)) {
+            String drop = friend.openDrop(
+                    "colleague", Files.readString(NETWORK.mailHosts().token()));
+            router.awaitLine("Joined the network");
+            try (Client device = Client.connect(data)) {
+                Run.await("sleep", () -> device.status().text("sleep").equals("asleep"));
+                device.openThrowaway();
+                CompletableFuture<Long> accepted = device.send("out", drop, "Hello".getBytes(UTF_8));
+                assertThat(device.status().text("sleep")).isEqualTo("asleep");
+
+                router.process().destroy();
+
+                assertThatThrownBy(() -> Client.await(accepted))
+                        .isInstanceOfSatisfying(
+                                Refusal.class,
+                                refusal -> assertThat(refusal.code()).isEqualTo("not_ready"));
+                router.finish();
+            }
+        }
+    }
+
+    private static Run sleeper(Path data) throws IOException {
+        return Run.start(
+                "router",
+                "--testnet",
+                "--sleep",
+                "--sleep-seconds=86400",
+                "--data=" + data,
+                "--listen=127.0.0.1:" + FreePorts.next(),
+                "--bootstrap=" + NETWORK.testnet().directory().resolve("bootstrap"));
     }
 
     private static long packetsSent(Client router) throws IOException {

@@ -66,6 +66,10 @@ final class ApiConnection implements LongLines.Connection {
         key = loop.register(channel, SelectionKey.OP_READ, this::onReady);
     }
 
+    void refuseWaitingSends() {
+        session.refuseWaitingSends();
+    }
+
     private void onReady(SelectionKey ready) {
         try {
             if (ready.isReadable() && !read()) close();

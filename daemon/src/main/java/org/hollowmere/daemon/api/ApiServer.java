@@ -11,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.SocketPath;
 import org.hollowmere.node.Budget;
@@ -31,7 +34,7 @@ public final class ApiServer implements Closeable {
     private final ByteBuffer scratch = ByteBuffer.allocateDirect(64 << 10);
     private final LongLines longLines;
     private final Budget waitingSends;
-    private int connections;
+    private final Map<SocketChannel, ApiConnection> connections = new HashMap<>();
 
     private ApiServer(Services services, LocalMemory memory) throws IOException {
         this.services = services;
@@ -52,6 +55,11 @@ public final class ApiServer implements Closeable {
                     e,
                     "Choose a --data on a local disk that has free space.");
         }
+    }
+
+    /** On the router's thread, as it stops. An application that only saw its socket close could not tell that these were not sent. */
+    public void refuseWaitingSends() {
+        List.copyOf(connections.values()).forEach(ApiConnection::refuseWaitingSends);
     }
 
     @Override
@@ -76,7 +84,7 @@ public final class ApiServer implements Closeable {
     private void accept(SelectionKey key) {
         try {
             // All that wait, since applications come back together after a restart, when turns are long.
-            while (connections < MAX_CONNECTIONS) {
+            while (connections.size() < MAX_CONNECTIONS) {
                 SocketChannel channel = listener.accept();
                 if (channel == null) return;
                 serve(channel);
@@ -89,13 +97,13 @@ public final class ApiServer implements Closeable {
     }
 
     private void serve(SocketChannel channel) throws IOException {
-        new ApiConnection(
+        var connection = new ApiConnection(
                 channel,
                 services,
                 scratch,
                 longLines,
                 waitingSends.share(Client.MAX_UNANSWERED_BYTES),
-                () -> connections--);
-        connections++;
+                () -> connections.remove(channel));
+        connections.put(channel, connection);
     }
 }

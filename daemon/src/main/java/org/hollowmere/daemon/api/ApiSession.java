@@ -323,6 +323,10 @@ final class ApiSession {
         return destination == null ? Rejection.of(Reason.NOT_READY) : Rejection.notReady(destination);
     }
 
+    void refuseWaitingSends() {
+        labelledStreams.refuseWaiting();
+    }
+
     private DestinationBinding binding() throws Rejection {
         if (binding == null) throw Rejection.badRequest("Open a destination first, with the op \"open\".");
         return binding;

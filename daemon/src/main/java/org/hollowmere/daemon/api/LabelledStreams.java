@@ -144,6 +144,12 @@ final class LabelledStreams implements Outbox.Listener {
         ended.add(label.toString());
     }
 
+    void refuseWaiting() {
+        for (LabelledStream labelled : List.copyOf(byStream.values())) {
+            if (labelled.isWaiting()) labelled.refuseMore(Reason.NOT_READY);
+        }
+    }
+
     /** Reports the outcomes itself, since the destination would do so only after the binding has gone. */
     void abortAll() {
         blockage.cancel();
