@@ -54,6 +54,11 @@ public final class SocketOwners {
         return Kernel.ownerOf(Kernel.TCP, client, server);
     }
 
+    /** Of a socket of ours. False once it is reset, or both ends have finished and all that we wrote is acknowledged. */
+    public static boolean isConnected(InetSocketAddress local, InetSocketAddress remote) {
+        return Kernel.ownerOf(Kernel.TCP, local, remote).isPresent();
+    }
+
     /** Of the socket that an answer to a datagram would reach. Empty if the sender has closed it. */
     public static OptionalInt ofSender(InetSocketAddress sender, InetSocketAddress receiver) {
         return Kernel.ownerOf(Kernel.UDP, receiver, sender); // For UDP the kernel takes them in this order.

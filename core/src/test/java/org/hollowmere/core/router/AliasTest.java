@@ -90,10 +90,23 @@ class AliasTest {
         network.runUntil(() -> !findable.isEmpty());
     }
 
+    /** From the 129th on they were told that the router was not ready. */
+    @Test
+    void aCrowdThatAsksForOneNameSharesItsLookup() throws Refused {
+        Destination owner = open(ROUTERS - 1);
+        publish(owner, aliasOf(owner.address()));
+
+        assertThat(lookUp(aliasOf(owner.address()), 1_000)).containsOnly(owner.address());
+    }
+
     /** From a new destination, which remembers nothing. */
     private Object lookUp(Alias name) throws Refused {
+        return lookUp(name, 1).getFirst();
+    }
+
+    private List<Object> lookUp(Alias name, int callers) throws Refused {
         var answers = new ArrayList<Object>();
-        open(FLOODFILLS).aliases().lookUp(name, address -> aliasOf(address).equals(name), new Aliases.Answer() {
+        var answer = new Aliases.Answer() {
             @Override
             public void onFound(Address address) {
                 answers.add(address);
@@ -103,9 +116,12 @@ class AliasTest {
             public void onFailed(LookupClient.Failure failure) {
                 answers.add(failure);
             }
-        });
-        network.runUntil(() -> !answers.isEmpty());
-        return answers.getFirst();
+        };
+        Aliases aliases = open(FLOODFILLS).aliases();
+        for (int i = 0; i < callers; i++)
+            aliases.lookUp(name, address -> aliasOf(address).equals(name), answer);
+        network.runUntil(() -> answers.size() == callers);
+        return answers;
     }
 
     private Alias aliasOf(Address address) {

@@ -101,6 +101,12 @@ public final class ByteDestination {
             }
 
             @Override
+            public void onTooMany() {
+                pendingLookups--;
+                failed.accept(Reason.NO_CAPACITY);
+            }
+
+            @Override
             public void onFailed(LookupClient.Failure failure) {
                 pendingLookups--;
                 failed.accept(

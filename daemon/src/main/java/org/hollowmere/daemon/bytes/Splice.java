@@ -81,7 +81,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
         pumpToSocket();
         if (stream.isAtEnd() && stream.isOverForWriting() && socket.isOutputShut()) {
             end();
-            socket.close();
+            socket.closeOnceRead();
         }
     }
 

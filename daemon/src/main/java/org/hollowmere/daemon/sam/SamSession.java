@@ -34,6 +34,7 @@ final class SamSession implements ByteDestination.Listener {
     private final Timer starting;
     private final ByteDestination byteDestination;
     private final Map<Listening, Subsession> listeners = new HashMap<>();
+    private final UnaddressedDatagrams unaddressed = new UnaddressedDatagrams();
     private boolean closing;
     private boolean hasLeases;
     private boolean hasAlias;
@@ -53,6 +54,10 @@ final class SamSession implements ByteDestination.Listener {
         this.whenFailed = whenFailed;
         starting = reactor.after(READY_WITHIN_MILLIS, this::answer);
         byteDestination.destination().aliases().publish(I2pKeys.aliasOf(address()), this::onAliasStored);
+    }
+
+    UnaddressedDatagrams unaddressed() {
+        return unaddressed;
     }
 
     ByteDestination byteDestination() {

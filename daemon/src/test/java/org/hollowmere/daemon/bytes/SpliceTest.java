@@ -6,7 +6,11 @@ import static org.hollowmere.daemon.bytes.TcpApp.Ending.CLOSED;
 import static org.hollowmere.daemon.bytes.TcpApp.Ending.RESET;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,6 +21,8 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.fixture.FreePorts;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.node.SocketOwners;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -71,6 +77,28 @@ class SpliceTest {
         assertThat(client.ending()).isEqualTo(CLOSED);
         assertThat(client.readLine()).isEqualTo("late answer");
         reactor.runUntil(visitor::isIdle);
+    }
+
+    /** It was closed, and the kernel then gave up on the rest of the answer after five minutes. */
+    @Test
+    void aSocketStaysOpenUntilItsPausedReaderHasTakenTheEnd() throws Exception {
+        try (SocketChannel channel = SocketChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, 2048)) {
+            channel.connect(new InetSocketAddress(LocalPorts.LOOPBACK, port));
+            channel.shutdownOutput();
+            server.accept().write(new byte[12_000]).close();
+            reactor.runUntil(visitor::isIdle);
+            reactor.runFor(60_000);
+            assertThat(SocketOwners.isConnected((InetSocketAddress) channel.getRemoteAddress(), (InetSocketAddress)
+                            channel.getLocalAddress()))
+                    .isTrue();
+
+            assertThat(Channels.newInputStream(channel).readAllBytes()).hasSize(12_000);
+            // The kernel's last ack takes real time.
+            Run.await("the sockets to close", () -> {
+                reactor.runFor(5_000);
+                return bench.ports.sockets() == 0;
+            });
+        }
     }
 
     @Test

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes and looks up aliases for one destination, through its own tunnels and with its own cache. */
 public final class AliasClient implements Aliases {
-    /** With this many callers waiting, a lookup fails at once. */
-    private static final int MAX_WAITING = 128;
+    /** While so many are looked up, another fails at once. */
+    private static final int MAX_NAMES = 128;
+
+    /** Callers for one name share its lookup. Only those that have left without waiting can make so many. */
+    private static final int MAX_WAITING = 8192;
 
     private static final int MAX_REMEMBERED = 1024;
     private static final long REMEMBER_MILLIS = 3_600_000;
@@ -50,8 +53,10 @@ public final class AliasClient implements Aliases {
         Address address = known.get(alias);
         if (address != null) {
             answer.onFound(address);
-        } else if (closed || waiting == MAX_WAITING) {
+        } else if (closed) {
             answer.onFailed(LookupClient.Failure.NOT_READY);
+        } else if (waiting == MAX_WAITING || (pending.size() == MAX_NAMES && !pending.containsKey(alias))) {
+            answer.onTooMany();
         } else {
             waiting++;
             pending.computeIfAbsent(alias, _ -> new Pending(alias, isNamed))

@@ -18,5 +18,10 @@ public interface Aliases {
         void onFound(Address address);
 
         void onFailed(LookupClient.Failure failure);
+
+        /** Too many names are being looked up, or too many callers wait. */
+        default void onTooMany() {
+            onFailed(LookupClient.Failure.NOT_READY);
+        }
     }
 }
