@@ -137,6 +137,7 @@ def main() -> None:
     for leak in sorted(leaks):
         print("leak:", leak)
     print("profile is left:", Path((work / "first").read_text().strip().split("=")[1]).exists())
+    print("crash dumps go to the home:", any(work.rglob("Crash Reports")))
 
 
 main()

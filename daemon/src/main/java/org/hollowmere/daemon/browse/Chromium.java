@@ -43,6 +43,10 @@ public final class Chromium implements AutoCloseable {
             "--password-store=basic",
             "--lang=en-US");
 
+    /** Crash dumps, which have addresses and pages in them, go to these whatever the flags say. So do some caches. */
+    private static final List<String> FOLDER_VARIABLES =
+            List.of("XDG_CONFIG_HOME", "CHROME_CONFIG_HOME", "BREAKPAD_DUMP_LOCATION", "XDG_CACHE_HOME", "TMPDIR");
+
     /** A content setting of 2 blocks it for every site. */
     private static final String PREFERENCES = """
             {"webrtc": {"ip_handling_policy": "%s"},
@@ -117,6 +121,7 @@ public final class Chromium implements AutoCloseable {
         var builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(profile.resolve("log").toFile());
+        for (String folder : FOLDER_VARIABLES) builder.environment().put(folder, profile.toString());
         builder.environment().put("TZ", "UTC");
         builder.environment().put("LANGUAGE", "en_US");
         return builder;

@@ -16,7 +16,10 @@ class BrowseIT {
     @Test
     void aHostilePageGetsNoPacketPastTheProxy(@TempDir Path work) throws Exception {
         assertThat(visit(work, "browse"))
-                .contains("candidates=0&zone=UTC&languages=en-US", "profile is left: False")
+                .contains(
+                        "candidates=0&zone=UTC&languages=en-US",
+                        "profile is left: False",
+                        "crash dumps go to the home: False")
                 .doesNotContain("leak:");
     }
 
