@@ -3,6 +3,7 @@ package org.hollowmere.core.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,6 +111,44 @@ final class SlotsTest {
         network.runUntil(() -> sender.deliveredAt.size() == sent);
         assertThat(network.now() - start).isLessThan(CONFIRMED_WITHIN_MILLIS);
         assertThat(sender.failureReasons).containsOnly(Reason.TIMEOUT);
+    }
+
+    @Test
+    void norDoThoseThatItOwesOnlyReceipts() throws Refused {
+        serve(0, 1);
+        List<Stream> streams = confirm(16);
+        app(0).acknowledges = false;
+        int arrived = app(0).received.size();
+        for (Stream stream : streams) {
+            if (stream.slot().number() != 0 || !stream.hasRoomFor(Message.MAX_DATA)) continue;
+            stream.send(next(Message.MAX_DATA));
+            int expected = ++arrived;
+            network.runUntil(() -> app(0).received.size() == expected);
+        }
+        network.run(1_000);
+        cutOff(0);
+        network.run(6_000);
+
+        long start = network.now();
+        sender.sendWhenThereIsRoom(sender.connect(app(1)), next().data());
+        network.runUntil(() -> sender.deliveredAt.size() > streams.size());
+        assertThat(network.now() - start).isLessThan(CONFIRMED_WITHIN_MILLIS);
+    }
+
+    @Test
+    void uploadsOutliveAShortOutageOfOurOwnLine() throws Refused {
+        serve(0, 1);
+        List<Stream> streams = confirm(8);
+        Machine own = network.relays.get(8);
+        network.cutOff.add(own.endpoint);
+        for (Stream stream : streams) {
+            if (stream.hasRoomFor(Message.MAX_DATA)) stream.send(next(Message.MAX_DATA));
+        }
+        network.run(3_000);
+        network.cutOff.clear();
+
+        network.runUntil(() -> sender.deliveredAt.size() + sender.failures.size() == sent);
+        assertThat(sender.failures).isEmpty();
     }
 
     /** A thousand that all searched for routes took the sender's whole thread. */
@@ -336,6 +375,10 @@ final class SlotsTest {
 
     private Message next() {
         return new Message(Bytes.of(sent++));
+    }
+
+    private Message next(int size) {
+        return new Message(Arrays.copyOf(next().data(), size));
     }
 
     private void cutOff(int slot) {

@@ -47,6 +47,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final Set<Stream> openStreams = new LinkedHashSet<>();
     final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
     final List<String> readers = new ArrayList<>();
+    boolean acknowledges = true;
     int answersFromCache;
     int datagramsToGateways;
     long lastSentAt;
@@ -127,7 +128,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
         received.add(message.data());
         heardOn.add(stream);
         if (stream.reader() != null) readers.add(stream.reader());
-        stream.ack(seq);
+        if (acknowledges) stream.ack(seq);
     }
 
     @Override

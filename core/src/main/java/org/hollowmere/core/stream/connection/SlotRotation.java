@@ -38,6 +38,7 @@ final class SlotRotation {
     private SlotSet online = SlotSet.NONE;
     private SlotSet suspected = SlotSet.NONE;
     private long surveyAt = Timers.NEVER;
+    private long ownOutageAt = Long.MIN_VALUE;
     private int cursor;
 
     SlotRotation(int first) {
@@ -86,6 +87,12 @@ final class SlotRotation {
         doubtedSince[slot] = Timers.NEVER;
     }
 
+    /** None of our tunnels carries anything, so the silence until now says nothing of any slot. */
+    void onOwnOutage(long now) {
+        ownOutageAt = now;
+        Arrays.fill(doubtedSince, Timers.NEVER);
+    }
+
     long heardAt(int slot) {
         return heardAt[slot];
     }
@@ -95,7 +102,7 @@ final class SlotRotation {
      * slot counts as having heard it.
      */
     void onAwaited(int slot, long inTransitSince, MemoryBudget<?> sending, long now) {
-        long overdueAt = Math.max(heardAt[slot], inTransitSince) + OVERDUE_MILLIS;
+        long overdueAt = Math.max(Math.max(heardAt[slot], ownOutageAt), inTransitSince) + OVERDUE_MILLIS;
         if (doubtedSince[slot] != Timers.NEVER || now <= overdueAt) return;
         boolean isStuck = !sending.hasRoom(MemoryBudget.NEXT_MESSAGE_LIMIT);
         for (int other : online.without(SlotSet.of(slot)).numbers()) {

@@ -651,8 +651,9 @@ final class StreamConnection
         slotCheckAt = now + SlotRotation.CHECK_EVERY_MILLIS;
         SlotRotation rotation = context.streamTable().rotationOf(peer, slot);
         MemoryBudget<Occupant> memory = context.sendBudget().memory();
+        if (env.tunnels().outbound().stream().allMatch(Tunnel::isStalled)) rotation.onOwnOutage(now);
         if (!sender.waitsForOurTunnels() && !sender.hasPatientReply() && !sender.isPeerFull()) {
-            rotation.onAwaited(slot.number(), now - sendBuffer.longestInTransitMillis(), memory, now);
+            rotation.onAwaited(slot.number(), now - sender.awaitedMillis(), memory, now);
         }
         if (rotation.givesUpOn(slot.number(), memory, now)) abort(Reason.TIMEOUT);
         else sender.setPaused(!rotation.takeLeaveToSend(slot.number(), now));

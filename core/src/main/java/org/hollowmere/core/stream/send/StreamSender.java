@@ -352,6 +352,12 @@ public final class StreamSender implements Sender {
         if (awaiting && hasPatientReply()) owner.wake();
     }
 
+    /** How long the peer has owed an answer. Messages that have arrived wait for its application, so then only probes count. */
+    public long awaitedMillis() {
+        long inTransit = sendBuffer.longestInTransitMillis();
+        return inTransit == 0 && lossDetector.timeouts() > 1 ? probeTimer.silentMillis() : inTransit;
+    }
+
     /** Whether its only message has presumably arrived, and the peer's next will say so. */
     public boolean hasPatientReply() {
         return lossDetector.hasPatientReply();
