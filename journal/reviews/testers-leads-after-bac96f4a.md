@@ -1,0 +1,26 @@
+# What three testers checked at bac96f4a, and their leads
+
+All three were models that wrote none of the code. They had about an hour each, on real processes. Their 16 finds have entries among [the bugs](../bugs/README.md).
+
+## What held, in one or two runs each
+
+- About 20,000 messages under kills, pauses, cuts, suspends, NAT and wrong clocks: none was silently lost, doubled or reordered, lookups were fresh, and five restarts took 16.4 s at most.
+- Power cuts around an upgrade from 179b17f6 and under load lost none of 3,270 letters and five tips. Newsrooms of 557cbaf4 migrated. A desk on a full disk stayed whole. The unpacked .deb ran two hosts.
+- 25,567 SAM datagrams under loss and kills, bridges through obfs4 and SOCKS5, and 56 variants of input files.
+
+**Not checked:** promise 2 in relays' memory (the search also found nothing in the sender's, so it proves nothing), others' I2P clients, the .deb's scripts, and relays behind NAT.
+
+## Leads
+
+Each was seen once or only read, and none has been followed up unless a bug's entry says so.
+
+| area | lead |
+| --- | --- |
+| streams | Two answers on a peer's stream timed out between untouched ends, of 12,796 messages. A false `not_found` under overload. Timeouts to slots in under 15 s |
+| drops | `Correspondence.onCannotSeal` fails all waiting letters with the oldest. On a sleeping device, `AckQueue` may date an ack by a wrong wall clock |
+| SAM | A datagram can come before `SESSION STATUS`. A backed-up control socket stops reading commands |
+| bridges | With a dead obfs4 card and a sound plain one, every card goes through obfs4proxy, and the router does not join |
+| private sites | `revoke` of an unknown name says `storage`. After `keys delete`, a running site's readers cannot be revoked |
+| keys | `keys import` takes any keys for a mailbox whose key file is lost, and then refuses the right ones |
+| newsrooms | A migrated group of five opens before its former hosts are drained. `renew` does not extend `foundsUntil`. `desk read` on a full disk blames the wrong folder. `desk delete` on a removed desk leaves files on the hosts |
+| relays | A clock that goes back over a month's start, and returns, resets the monthly cap |
