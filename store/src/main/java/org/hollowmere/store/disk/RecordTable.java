@@ -168,7 +168,7 @@ final class RecordTable implements Holdings, Closeable {
         journalBytes = 0;
         try {
             database.transaction(changes);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             undo.forEach(Runnable::run);
             measured.clear();
             throw e;

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +67,9 @@ public final class Writer {
     private final Shelf shelf;
     private final Runnable onChange;
     private final Queue<Job> waiting = new ConcurrentLinkedQueue<>();
+    /** Records of the last batch that the policy has yet to hear of. Only the leader uses it. */
+    private final Deque<Entry> untold = new ArrayDeque<>();
+
     /** It completes when the present leader has finished. */
     private final AtomicReference<@Nullable CompletableFuture<Void>> turn = new AtomicReference<>();
 
@@ -128,6 +133,7 @@ public final class Writer {
         var results = new ArrayList<Holding>();
         try {
             table.settleProvisional(Set.of()); // The last batch may have failed between its two commits.
+            finish(table, List.of());
             shelf.change(table, () -> {
                 results.add(apply(table, batch.getFirst()));
                 for (Job job; !table.isTransactionFull() && (job = waiting.poll()) != null; ) {
@@ -140,6 +146,7 @@ public final class Writer {
                         .toList());
             });
             keepTimely(table, batch, results);
+            finish(table, batch);
         } catch (IOException | RuntimeException e) {
             Refusal refusal = Refusal.of(table.freeDisk() == 0 ? Refusal.Reason.DISK_FULL : Refusal.Reason.FAILING);
             for (Job job : batch)
@@ -150,19 +157,32 @@ public final class Writer {
             return batch;
         }
         for (int i = 0; i < batch.size(); i++) batch.get(i).result = results.get(i);
+        return batch;
+    }
+
+    /** What must follow a commit, and precede its receipts. Whatever fails here is done again with the write's repeat. */
+    private void finish(RecordTable table, List<Job> batch) throws IOException {
         List<Entry> stored = batch.stream()
                 .filter(job -> job.stored)
                 .map(job -> job.offer.entry)
                 .toList();
-        if (stored.isEmpty()) return batch;
-
-        onChange.run();
+        if (!stored.isEmpty()) onChange.run();
         stored.forEach(shelf.watchers()::onStored);
-        for (Entry entry : stored) shelf.policy().onStored(entry, table);
-        for (Entry entry : stored) {
-            if (entry.floor().isPresent()) eraseBelowFloor(table, entry.box());
+        untold.addAll(stored);
+        for (Entry entry; (entry = untold.poll()) != null; ) {
+            try {
+                shelf.policy().onStored(entry, table);
+            } catch (Database.Damaged e) {
+                untold.clear(); // The policy reads the whole disk when that is opened again.
+                throw e;
+            } catch (IOException e) {
+                untold.addFirst(entry);
+                throw e;
+            }
         }
-        return batch;
+        for (Job job : batch) {
+            if (job.offer.entry.floor().isPresent()) eraseBelowFloor(table, job.offer.entry.box());
+        }
     }
 
     /** The second commit. Only a clock that is read after the first shows that a record was on the disk by its deadline. */

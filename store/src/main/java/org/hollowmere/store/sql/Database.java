@@ -93,6 +93,10 @@ public final class Database implements Closeable {
     private final Scrubber scrubber;
     private final StatementCache statements;
     private boolean inTransaction;
+
+    /** SQLite may have rolled the open transaction back at this failure, and would commit each later statement by itself. */
+    private @Nullable IOException abortedBy;
+
     private boolean erasureFailed;
     private boolean refusesChanges;
 
@@ -203,6 +207,7 @@ public final class Database implements Closeable {
     }
 
     public <T> List<T> query(String sql, Row<T> reader, Object... values) throws IOException {
+        checkNotAborted();
         try {
             return statements.<List<T>, Malformed>run(sql, values, statement -> {
                 try (ResultSet row = statement.executeQuery()) {
@@ -277,23 +282,21 @@ public final class Database implements Closeable {
 
     public void transaction(Changes changes) throws IOException {
         if (refusesChanges) throw new Damaged("it is damaged, and cannot be changed until there is room to mend it");
+        if (inTransaction) throw new IllegalStateException("transactions do not nest");
         inTransaction = true;
+        boolean isCommitted = false;
         try {
             execute("BEGIN IMMEDIATE");
             changes.make();
+            checkNotAborted();
             checkChangedPages();
             scrubber.beforeCommit();
             execute("COMMIT");
-        } catch (IOException | RuntimeException e) {
-            scrubber.onRollback();
-            try {
-                execute("ROLLBACK");
-            } catch (IOException alreadyRolledBack) {
-                e.addSuppressed(alreadyRolledBack);
-            }
-            throw e;
+            isCommitted = true;
         } finally {
             inTransaction = false;
+            abortedBy = null;
+            if (!isCommitted) rollBack();
         }
         scrub();
     }
@@ -425,10 +428,24 @@ public final class Database implements Closeable {
     }
 
     private void execute(String sql, @Nullable Object... values) throws IOException {
+        checkNotAborted();
         try {
             statements.once(sql, values);
         } catch (SQLException e) {
             throw failure(e);
+        }
+    }
+
+    private void checkNotAborted() throws IOException {
+        if (abortedBy != null) throw new IOException(abortedBy.getMessage(), abortedBy);
+    }
+
+    private void rollBack() {
+        scrubber.onRollback();
+        try {
+            execute("ROLLBACK");
+        } catch (IOException _) {
+            // SQLite has done it already.
         }
     }
 
@@ -450,6 +467,7 @@ public final class Database implements Closeable {
         boolean isDamage = !(cause instanceof SQLException e) || isDamage(e);
         IOException failure = isDamage ? new Damaged(cause.getMessage()) : new IOException(cause.getMessage());
         failure.initCause(cause);
+        if (inTransaction && !isDamage) abortedBy = failure;
         return failure;
     }
 }

@@ -1,6 +1,7 @@
 package org.hollowmere.store.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +59,31 @@ class WriterTest {
             for (Thread writer : writers) writer.join();
         }
         assertThat(recordsAtEachReceipt).hasSize(8).containsOnly(8L);
+    }
+
+    @Test
+    void aReceiptComesOnlyOnceThePolicyHasHeardAndTheFloorHasErased() throws Exception {
+        var heard = new CopyOnWriteArrayList<Long>();
+        var failures = new AtomicLong();
+        var policy = new SampleRecords() {
+            @Override
+            public void onStored(Entry entry, Holdings holdings) throws IOException {
+                if (failures.getAndDecrement() > 0) throw new IOException("the disk has failed");
+                heard.add(entry.version());
+            }
+        };
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, policy)) {
+            disk.shelf.open(true);
+            store(disk, SampleRecords.record(1));
+            failures.set(1);
+            var _ = catchThrowable(() -> store(disk, SampleRecords.floor(1)));
+
+            assertThat(store(disk, SampleRecords.floor(1)).refusal()).isEmpty();
+            assertThat(Shelf.fileIn(folder))
+                    .content(StandardCharsets.ISO_8859_1)
+                    .doesNotContain("record 1.");
+            assertThat(heard).containsExactly(0L, 1L);
+        }
     }
 
     @Test

@@ -26,6 +26,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DatabaseTest {
     @Test
+    void anErrorInATransactionUndoesItAndIsNoDamage(@TempDir Path folder) throws IOException {
+        try (Database database = Database.open(folder.resolve("a.db"), 1, List.of("CREATE TABLE t (value TEXT)"))) {
+            assertThatThrownBy(() -> database.transaction(() -> {
+                        database.update("INSERT INTO t VALUES ('half')");
+                        throw new OutOfMemoryError();
+                    }))
+                    .isInstanceOf(OutOfMemoryError.class);
+
+            database.update("INSERT INTO t VALUES ('whole')");
+            assertThat(database.query("SELECT value FROM t", row -> row.getString(1)))
+                    .containsExactly("whole");
+        }
+    }
+
+    @Test
+    void aTransactionThatGoesOnAfterAFullDiskCommitsNothingAndIsNoDamage(@TempDir Path folder) throws IOException {
+        try (Database database = Database.open(folder.resolve("a.db"), 1, List.of("CREATE TABLE t (value TEXT)"))) {
+            var _ = database.number("PRAGMA max_page_count = 10");
+            assertThatThrownBy(() -> database.transaction(() -> {
+                        database.update("INSERT INTO t VALUES ('first')");
+                        assertThatThrownBy(
+                                        () -> database.update("INSERT INTO t VALUES (?)", (Object) new byte[1 << 20]))
+                                .hasMessageContaining("full");
+                        database.update("INSERT INTO t VALUES ('last')");
+                    }))
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(Database.Damaged.class);
+
+            assertThat(database.number("SELECT count(*) FROM t")).isZero();
+        }
+    }
+
+    @Test
     void theJournalFreesItsBlocksOnlyOnceTheyAreOverwrittenAndSynced(@TempDir Path folder) throws Exception {
         Path journal = folder.resolve("a.db-journal");
         var synced = new ArrayList<byte[]>();
