@@ -29,7 +29,8 @@ final class ConfigDefaults implements IDefaultValueProvider {
         if (config == null || !(config.getValue() instanceof Path file)) return null;
         if (values == null) values = load(file, option.command().commandLine());
         Object value = values.get(keyOf(option));
-        if (value == null) return null;
+        if (value == null || (option.isMultiValue() && (value.equals(List.of()) || value.equals(Map.of()))))
+            return null;
         String text = option.type() == Path.class ? path(value.toString(), file, option) : text(value);
         return text.replace("$", "$$"); // Or picocli would expand variables in it.
     }

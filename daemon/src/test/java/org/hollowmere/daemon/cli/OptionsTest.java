@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.daemon.config.Settings;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,17 @@ class OptionsTest {
         assertThatThrownBy(() -> parse("router", "--config", file.toString()))
                 .isInstanceOf(ParameterException.class)
                 .hasMessageContaining(explanation);
+    }
+
+    @Test
+    void anEmptyListOrTableIsNoValue(@TempDir Path root) throws IOException {
+        Path file = Files.writeString(root.resolve("router.toml"), "up-kbit = 700\nallow-user = []\n[serve]\n");
+        var command = Main.commandLine("router")
+                .parseArgs("router", "--config", file.toString())
+                .subcommand()
+                .commandSpec();
+        assertThat(command.findOption("--allow-user").<List<?>>getValue()).isEmpty();
+        assertThat(command.findOption("--serve").<List<?>>getValue()).isEmpty();
     }
 
     @Test
