@@ -1,8 +1,8 @@
 # A desk is warned of a loss that did not happen
 
     Findings: new
-    Status: open
-    Test: ./hollowmere lab newsroom --seed 9701372
+    Status: fixed
+    Test: LossWarningTest.aBreakThatAWrongClockDatedAheadIsToldOfOnceAndHidesNoLaterOne
 
 Five of 1,500 new seeds break `REASON`: a journalist "is warned of a loss, though at most one host has had a break". They are 9700335, 9700342, 9700357, 9700819 and 9701372. No other rule was reported.
 
@@ -16,3 +16,8 @@ It now remembers a date that two hosts agree on, and warns of any other. That cu
 **9701372 still fails.** It also has a lying host, and the date that is told changes with which hosts answer. The warning says only that mail may have been lost, so it errs on the safe side.
 
 **That cure and its test were taken back,** so all five seeds fail. A second reader showed that the remembered date could hide a real break, once that date had passed.
+
+## Fixed
+
+The desk remembers the *runs* that told of a date ahead, and not the date. A run's `unbroken_since` never changes, so what it says again is no news. A real loss begins new runs at two hosts, so it cannot be hidden, even if they come to inherit the very same date.
+If two hosts restart one after the other before that date, the desk is warned once more.

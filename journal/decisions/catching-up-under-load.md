@@ -28,6 +28,6 @@
 
 ## The model
 
-In `seats.pml` the last round now copies nothing from a donor that served in the first. It holds in 9,761,217 states (searched with hash compaction), with wrong clocks in 6,286,777, and beside a liar in 304,985.
+In `seats.pml` the last round now copies nothing from a donor that served in the first. When that was changed it held in 9,761,217 states (searched with hash compaction), with wrong clocks in 6,286,777, and beside a liar in 304,985.
 
 `publishingIsNotHeldUpByHostsThatHaveLostAnEarlierRemoval` needs a new host to serve within the five virtual seconds that a publication waits, and failed on a draft. A copier had begun an idle round trip just before the last round. That is how the pause came to be changed.

@@ -15,7 +15,9 @@
  * - A read lacks the record only after a double fault: one seat's disk was old while another's was old, empty or new.
  *   Such a disk counts until its host has caught up, which a replaced host never does. A machine that restarts after its key
  *   was started on another has an old disk.
- * - Even then a host tells the reader that unbroken_since has moved, unless some seat has two machines.
+ * - Even then a host tells the reader that unbroken_since has moved, unless the group has split: the writer or the reader
+ *   has heard from a machine that goes on serving, unaware of its successor or twin. That takes five machines, or -DGOSSIP.
+ *   So the usual search allows no such exception, and follows double faults among four. -DSPLITS follows all.
  * - From every state with no double fault and at most one empty or new disk, the seats all serve again without a person.
  *
  * Each of these removes one safeguard:
@@ -90,7 +92,7 @@ byte first = NONE, firstView[3], committing = NONE;
 bool firstBroken;
 
 /* What no host can know. */
-bool offered, doubleFault, over;
+bool offered, doubleFault, split, over;
 bool old[MACHINES], blank[MACHINES], passed[MACHINES];
 byte seatsTouched;
 
@@ -193,9 +195,9 @@ inline ask(m, d) {
 
 inline copy(m) {
     n = heard[m];
-    has[m] = has[m] || replyHas[m] && !(served[m] & (1 << replyFrom[m]));
     learn(m, 0, REPLY(m, 0)); learn(m, 1, REPLY(m, 1)); learn(m, 2, REPLY(m, 2));
     KEEP_HEARD(m);
+    has[m] = has[m] || replyHas[m] && !(served[m] & (1 << replyFrom[m]));
     if
     :: replyCounts[m] && AGREES(m) ->
         heard[m] = heard[m] | (1 << replyFrom[m]);
@@ -233,6 +235,17 @@ inline copy(m) {
 #define ANSWERS_MATCH(m) MATCHES(m)
 #endif
 
+/* One of a client's two responses is from a run that another machine has succeeded. */
+#define SUPERSEDED(s, r) (machines > 3 && seat[3] == s && (own[3] > r || own[s] > r) \
+    || machines > 4 && seat[MACHINES - 1] == s && (own[MACHINES - 1] > r || own[s] > r))
+#ifdef SPLITS
+#define IS_SPLIT(m) (doubleFault && (SUPERSEDED(first, firstView[first]) || SUPERSEDED(seat[m], own[m])))
+#define GOES_ON (!over && !split)
+#else
+#define IS_SPLIT(m) false
+#define GOES_ON (!over && !(doubleFault && machines > 4))
+#endif
+
 inline hold(m) {
     first = seat[m];
     firstView[0] = VIEW(m, 0); firstView[1] = VIEW(m, 1); firstView[2] = VIEW(m, 2)
@@ -251,7 +264,7 @@ inline drop() {
 /* A read has lacked the record. */
 inline judge(warned) {
     assert(doubleFault);
-    assert(warned || machines > 3)
+    assert(warned || split)
 }
 
 /* Faults have ended, and of each seat only the highest run is left. */
@@ -309,8 +322,7 @@ inline gossips(m, d) {
     d_step { EXISTS(m) && EXISTS(d) && seat[d] != seat[m] && KEY(own[d]) == KEY(VIEW(m, seat[d])) -> tell(m, d) }
 }
 
-/* Nothing is claimed after a double fault among spare machines, so the search stops there. */
-proctype host(byte m) provided (!over && !(doubleFault && machines > 3)) {
+proctype host(byte m) provided (GOES_ON) {
 end:
     do
     :: asks(m, 0)
@@ -352,14 +364,14 @@ end:
 #endif
         }
     :: d_step { EXISTS(m) && SERVES(m) && !confirmed && first != NONE && first != seat[m] && RECEIPTS_MATCH(m) ->
-        has[m] = true; confirmed = true; drop() }
+        split = IS_SPLIT(m); has[m] = true; confirmed = true; drop() }
     :: d_step { EXISTS(m) && SERVES(m) && confirmed && first == NONE && !has[m] ->
 #ifdef ONE_ANSWER
         judge(broken[m]);
 #endif
         hold(m); firstBroken = broken[m] }
     :: d_step { EXISTS(m) && SERVES(m) && confirmed && first != NONE && first != seat[m] && ANSWERS_MATCH(m) && !has[m] ->
-        judge(firstBroken || broken[m]); over = true }
+        split = IS_SPLIT(m); judge(firstBroken || broken[m]); over = true }
 
 #ifdef OPEN_WRITES
     :: d_step { EXISTS(m) && donor[m] && !OUSTED(m) && !confirmed && first != NONE && first != seat[m] && MATCHES(m) ->

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.sql.DriverManager;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,59 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LossWarningTest {
     private static final Upload.ProgressListener QUIET = Upload.ProgressListener.NONE;
     private static final String WARNING = Text.of("warning_may_have_lost");
+
+    @Test
+    void aBreakThatAWrongClockDatedAheadIsToldOfOnceAndHidesNoLaterOne(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            long ahead = newsroom.network.now() + Duration.ofDays(3).toMillis();
+            for (int breaks = 0; breaks < 2; breaks++) {
+                for (int host = 1; host <= 3; host++) restart(newsroom, host);
+                for (int host = 1; host <= 3; host++) {
+                    newsroom.tamperWithEnvelopes(host, (_, honest) -> {
+                        Standing own = honest.standing();
+                        return new Response.Envelope(
+                                new Standing(
+                                        own.view(),
+                                        own.state(),
+                                        ahead,
+                                        own.founding(),
+                                        own.hasAllChunks(),
+                                        own.percentFull()),
+                                honest.response());
+                    });
+                }
+                assertThat(newsroom.sync(ada)).contains(WARNING);
+                ada.warnings().onShown(List.of(WARNING));
+                ada.close();
+                ada = newsroom.unlock(root.resolve("Ada"));
+                assertThat(newsroom.sync(ada)).doesNotContain(WARNING);
+            }
+        }
+    }
+
+    @Test
+    void aSecondFoundingFromAFileThatWasNeverPublishedIsToldOf(@TempDir Path root) throws Exception {
+        int today = Days.of(System.currentTimeMillis());
+        Administration admin = Administration.create(root.resolve("admin"), "The Courier", 2, 30, today);
+        byte[] unpublished = Files.readAllBytes(admin.folder().roster());
+        try (var newsroom = FakeNewsroom.notStarted(root, admin, today)) {
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            JournalistStore ada = newsroom.hire("Ada");
+            var card = newsroom.admin.roster().terms().journalists().getFirst();
+            for (int host = 1; host <= 2; host++) restart(newsroom, host);
+            assertThat(newsroom.sync(ada)).doesNotContain(WARNING);
+            newsroom.confirm(newsroom.newSource(), "lost");
+
+            for (int host = 1; host <= 2; host++) newsroom.stop(host);
+            for (int host = 1; host <= 2; host++) newsroom.loseDisk(host);
+            Files.write(admin.folder().roster(), unpublished);
+            Administration.open(root.resolve("admin"), today).addJournalist(card);
+            newsroom.publish();
+            for (int host = 1; host <= 2; host++) restart(newsroom, host);
+            assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
 
     @Test
     void replacingOneDiskAtATimeRaisesNoneHoweverOften(@TempDir Path root) throws Exception {

@@ -13,6 +13,7 @@ import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.store.SampleRecords;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.group.Run;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
@@ -26,7 +27,7 @@ final class Judge {
         COMPLETE,
         /** So would a read of any two machines that serve and match, at any moment. */
         QUORUM,
-        /** After a double fault, a reader who lacks a confirmed record is told of a break, unless a seat has had two machines. */
+        /** After a double fault, a reader who lacks a confirmed record is told of a break, unless the group has split. */
         WARNED,
         /** Nobody is told of a break while hosts have been out one at a time. */
         NO_FALSE_BREAK,
@@ -52,12 +53,15 @@ final class Judge {
     private final Scheduler scheduler;
     private final List<HostMachine> machines;
     private final List<Confirmed> confirmed = new ArrayList<>();
+    private final Map<Run, HostMachine> runners = new LinkedHashMap<>();
+    private final boolean excusesSplits;
     private long doubleFaultAt = -1;
     private long diskLostAt = -1;
     private boolean hadOverlap;
     private boolean hadWrongClock;
 
-    Judge(Log log, Scheduler scheduler, List<HostMachine> machines) {
+    Judge(Log log, Scheduler scheduler, List<HostMachine> machines, boolean excusesSplits) {
+        this.excusesSplits = excusesSplits;
         this.log = log;
         this.scheduler = scheduler;
         this.machines = machines;
@@ -67,9 +71,20 @@ final class Judge {
         return doubleFaultAt >= 0;
     }
 
-    /** Spare machines can then form a group of their own. */
-    boolean claimsNothing() {
-        return hadDoubleFault() && hasSpareMachines();
+    /** After a double fault, a machine that has not heard of its successor or twin can be part of a second group. */
+    private boolean isSplit(Quorum quorum) {
+        return excusesSplits
+                && hadDoubleFault()
+                && quorum.standings().entrySet().stream()
+                        .map(each -> each.getValue().view().runOf(each.getKey()).orElseThrow())
+                        .anyMatch(this::isSuperseded);
+    }
+
+    private boolean isSuperseded(Run run) {
+        return runners.entrySet().stream()
+                .anyMatch(other -> other.getValue().seat == run.seating().seat()
+                        && !other.getValue().equals(runners.get(run))
+                        && other.getKey().compareTo(run) > 0);
     }
 
     void onWrongClock() {
@@ -88,6 +103,10 @@ final class Judge {
     void audit() {
         for (HostMachine each : machines) {
             if (each.serves()) each.old = each.blank = false;
+            each.standing()
+                    .filter(it -> it.state() != Standing.State.OUSTED && it.state() != Standing.State.STARTING)
+                    .flatMap(it -> it.view().runOf(each.key.address()))
+                    .ifPresent(run -> runners.put(run, each));
         }
         for (HostMachine a : machines) {
             for (HostMachine b : machines) {
@@ -101,7 +120,8 @@ final class Judge {
 
     void onWritten(List<Entry> entries, long offeredAt, Quorum took) {
         log.count("writes that ended " + took.assurance());
-        if (!took.assurance().isAtLeast(Assurance.CONFIRMED)) return;
+        audit();
+        if (!took.assurance().isAtLeast(Assurance.CONFIRMED) || isSplit(took)) return;
         boolean honest = honestOf(took).assurance().isAtLeast(Assurance.CONFIRMED);
         for (Entry entry : entries) confirmed.add(new Confirmed(entry, offeredAt, scheduler.now(), honest));
     }
@@ -109,7 +129,7 @@ final class Judge {
     void onRead(String who, long startedAt, Map<RecordId, Long> versions, Quorum quorum) {
         audit();
         log.count("reads that ended " + quorum.assurance());
-        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || claimsNothing()) return;
+        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || isSplit(quorum)) return;
         boolean isAll = quorum.assurance() == Assurance.ALL;
         if (!hadOverlap
                 && !hasSpareMachines()
@@ -135,7 +155,7 @@ final class Judge {
         for (HostMachine each : List.of(a, b))
             standings.put(each.key.address(), each.standing().orElseThrow());
         var quorum = new Quorum(standings, Map.of());
-        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || claimsNothing()) return;
+        if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || isSplit(quorum)) return;
         for (Confirmed each : confirmed) {
             if (each.honest)
                 check(

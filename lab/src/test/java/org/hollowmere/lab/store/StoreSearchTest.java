@@ -11,11 +11,22 @@ import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.faults.Search;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's fault search. docs/lab.md says how to run many seeds, or to see one. */
 @org.junit.jupiter.api.Tag("slow")
 class StoreSearchTest {
     private static final Search<Step> SEARCH = new Search<>(RandomStory::draw, StoryRun::run);
+
+    private static final List<Step> SPLIT = List.of(
+            new Step.CutHost(0, ~0),
+            new Step.CutHost(1, ~0),
+            new Step.CutClient(0, 0b11),
+            new Step.Twin(0, true),
+            new Step.Twin(1, true),
+            new Step.Wait(120_000),
+            new Step.Write(0, 1),
+            new Step.Wait(60_000));
 
     /** With a first seed and a count, it searches. With one seed, it prints that story, shrunk if it fails. */
     static void main(String[] arguments) throws Exception {
@@ -58,6 +69,20 @@ class StoreSearchTest {
                 new Step.Write(0, 1),
                 settle);
         Log log = StoryRun.run(1, steps);
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.lines()).anyMatch(line -> line.endsWith("has written [0]: CONFIRMED"));
+    }
+
+    /** Two machines that are cut off from their twins cannot tell that from the third host's being down. */
+    @Test
+    @ExpectedToFail("journal/bugs/split-group-gives-no-warning.md")
+    void aReaderOfTwoMachinesThatHaveNotHeardOfTheirTwinsIsWarned() throws Exception {
+        assertThat(StoryRun.run(1, SPLIT, false).findings()).isEmpty();
+    }
+
+    @Test
+    void aGroupThatHasSplitComesTogetherAgain() throws Exception {
+        Log log = StoryRun.run(1, SPLIT);
         assertThat(log.findings()).isEmpty();
         assertThat(log.lines()).anyMatch(line -> line.endsWith("has written [0]: CONFIRMED"));
     }

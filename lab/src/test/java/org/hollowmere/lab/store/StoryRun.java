@@ -74,7 +74,7 @@ final class StoryRun {
     private int records;
     private long floor = -1;
 
-    private StoryRun(long seed, Path folder) {
+    private StoryRun(long seed, Path folder, boolean excusesSplits) {
         this.folder = folder;
         seeds = new SeededRandom(seed);
         random = seeds.stream("world");
@@ -85,13 +85,17 @@ final class StoryRun {
                 seeds.stream("network"),
                 (_, _) -> {});
         log = new Log(scheduler);
-        judge = new Judge(log, scheduler, hosts);
+        judge = new Judge(log, scheduler, hosts, excusesSplits);
         root = Seed.generate(random);
     }
 
     static Log run(long seed, List<Step> steps) throws IOException, InterruptedException {
+        return run(seed, steps, true);
+    }
+
+    static Log run(long seed, List<Step> steps, boolean excusesSplits) throws IOException, InterruptedException {
         try (var scratch = Scratch.inMemory()) {
-            var run = new StoryRun(seed, scratch.resolve("run"));
+            var run = new StoryRun(seed, scratch.resolve("run"), excusesSplits);
             run.newMachine("director").launch().start(() -> run.direct(steps));
             for (Throwable thrown : run.scheduler.run()) {
                 run.log.check(

@@ -77,6 +77,15 @@ public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> fai
                 .findFirst();
     }
 
+    /** When two hosts agree that the group was founded, if it has had no break since. Otherwise 0. */
+    public long agreedFounding() {
+        return breaks().reversed().stream()
+                .skip(1)
+                .findFirst()
+                .map(time -> Math.max(0, -time))
+                .orElse(0L);
+    }
+
     /** Whether that host serves, and has copied all files too. */
     public boolean hasCaughtUp(Address host) {
         return serves(host) && standing(host).hasAllChunks();

@@ -149,6 +149,13 @@ final class Seat {
             long latest =
                     donors.stream().mapToLong(Standing::unbrokenSince).max().orElse(0);
             unbrokenSince = isNew ? 0 : Math.clamp(unsure ? now : latest, 0, now);
+            if (unbrokenSince == 0) {
+                unbrokenSince = donors.stream()
+                        .mapToLong(Standing::unbrokenSince)
+                        .filter(time -> time < 0)
+                        .max()
+                        .orElse(founding || isNew ? -now : 0);
+            }
             foundedIn = founding || isNew ? round.view : null;
             gone = round.gone;
             caughtUp = true;

@@ -8,7 +8,7 @@ import org.hollowmere.store.group.View;
 /**
  * What a host says of itself with every response. It held all the while that the response was made.
  *
- * @param unbrokenSince no confirmed record can have been lost after this time. It is 0 if none can have been ever.
+ * @param unbrokenSince no confirmed record can have been lost after this time. If none can have been ever, it is minus the time of the founding, or 0 if that is not known.
  * @param founding it knows of no host that has served in any view but this one
  * @param hasAllChunks it has copied every chunk that the others were last seen to have
  */

@@ -1,0 +1,12 @@
+# A second founding hid the loss of every disk
+
+    Findings: K37
+    Status: fixed
+    Test: LossWarningTest.aSecondFoundingFromAFileThatWasNeverPublishedIsToldOf
+    Found by: a model reading the journal, at bac96f4a
+
+A copy of the file `roster` from before the first `publish` founds empty hosts for 35 days. If all their disks had been lost, they opened again with no break.
+
+**Fix.** A founding is dated: `unbroken_since` is minus its time, and hosts inherit that as they do a break. A desk remembers when it first saw the group serve, and warns of a later founding that two hosts agree on. Earlier programs take a negative time for none.
+
+**What is left.** A source remembers nothing, so it cannot tell a second founding from the first. Calling every founding a break would warn every source of a new newsroom for a month. A source is still shown how many of their messages are stored.
