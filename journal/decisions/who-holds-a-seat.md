@@ -9,7 +9,7 @@ Mail hosts and newsrooms each had a copy of that logic.
 `store.group.Seats` is the one record that both kinds of folder keep.
 
 - **Rank by the clock.** A seating is above all that the folder knows of its seat, and, if clocks are right, above all that were signed earlier anywhere.
-- **Check the result.** A wrong clock can still lose. The folder keeps the seating that lost, and `status` and `publish` fail until it is signed again or cancelled. Failing only once would let a monitor swallow the news.
+- **Check the result.** A wrong clock can still lose. The folder keeps the seating that lost, and `status` and `publish` fail until it is signed again or cancelled. They do the same for a waiting key that was signed in ignorance of the seat's holder. Failing only once would let a monitor swallow the news.
 - **Tell only what is in force.** A seating that waits for its host is in that host's key alone. Commands greet such a host directly, so new hosts still meet when all that their keys name are gone.
 
 ## Options that lost

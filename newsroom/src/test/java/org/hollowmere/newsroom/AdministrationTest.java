@@ -17,6 +17,7 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.platform.Days;
@@ -184,6 +185,26 @@ class AdministrationTest {
         assertThatThrownBy(() -> both.replaceHost("4", Leaving.RETIRED)).hasMessageContaining("no host 4");
         both.replaceHost("4.2", Leaving.RETIRED);
         assertThat(numbers(both)).containsExactly(4, 5, 3);
+    }
+
+    @Test
+    void aFileOfBac96f4aStillOustsItsSeizedHostAndNoOther() throws Exception {
+        Seats hosts = RosterFile.read(Path.of("src/test/resources/upgrade/bac96f4a/roster"))
+                .hosts();
+        assertThat(hosts.held().seatings()).map(Seating::number).containsExactly(4, 3);
+        assertThat(hosts.waiting()).map(Seating::number).containsExactly(5);
+    }
+
+    @Test
+    void anUnusedKeyIsInNoOtherAndCanBeCancelled(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 3, 30, TODAY);
+        int unused = stick.replaceHost("2", Leaving.RETIRED);
+        SeatKey next = SeatKey.parse(Files.readString(stick.folder().hostKey(stick.replaceHost("3", Leaving.SEIZED))));
+        assertThat(next.view().seatings()).map(Seating::number).containsExactly(1, 2, 5);
+
+        assertThat(stick.cancelReplacement("2")).isEqualTo(unused);
+        assertThat(stick.folder().hostKey(unused)).doesNotExist();
+        assertThat(numbers(Administration.open(folder, TODAY))).containsExactly(1, 2, 5);
     }
 
     @Test

@@ -52,6 +52,7 @@ import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Disks;
@@ -101,8 +102,7 @@ class MigrationTest {
             }
             JournalistStore carl = newsroom.unlock(root.resolve("Carl"));
             assertThatThrownBy(() -> newsroom.sync(carl)).isInstanceOf(Problem.class);
-            assertThat(Disks.files(newsroom.disk(2)))
-                    .noneMatch(file -> file.toString().contains("host.db"));
+            assertThatOnlyAnEmptyOldDatabaseIsLeft(newsroom.disk(2));
 
             newsroom.start(newsroom.admin.addHost());
             newsroom.awaitCaughtUp();
@@ -478,9 +478,19 @@ class MigrationTest {
             }
         }
         contents.add(HexFormat.of().formatHex(old.answer(false)));
-        assertThat(Disks.files(folder))
-                .noneMatch(file -> file.toString().contains("host.db") || file.startsWith(folder.resolve("files")));
+        assertThatOnlyAnEmptyOldDatabaseIsLeft(folder);
+        assertThat(Disks.files(folder)).noneMatch(file -> file.startsWith(folder.resolve("files")));
         return contents;
+    }
+
+    /** 179b17f6 opens it as version 5, and must refuse it. */
+    private static void assertThatOnlyAnEmptyOldDatabaseIsLeft(Path folder) throws IOException {
+        Path left = folder.resolve("host.db");
+        assertThat(Disks.files(folder))
+                .filteredOn(file -> file.toString().contains("host.db"))
+                .containsExactly(left);
+        assertThat(left).hasSize(FakeNewsroom.EMPTY_DATABASE_BYTES);
+        assertThatThrownBy(() -> Database.open(left, 5, List.of())).isInstanceOf(Database.OtherVersion.class);
     }
 
     private static void outnumberWithVersion2(Path folder, int number) throws Exception {

@@ -22,6 +22,7 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,47 @@ class SpareFolderTest {
             assertThat(publish(newsroom, spare).holders()).hasSize(3);
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
             assertThat(reopen(newsroom, root).replaceHost("4", Leaving.RETIRED)).isEqualTo(5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void theRootKeyAloneReopensANewsroomThatHasOneDiskLeft(int hosts, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, hosts)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.confirm(newsroom.newSource(), "tip");
+            newsroom.awaitCaughtUp();
+            for (int host = 1; host <= hosts; host++) newsroom.stop(host);
+            newsroom.start(1);
+            Path roster = newsroom.admin.folder().roster();
+            Files.delete(roster);
+
+            newsroom.awaitState(1, Standing.State.CATCHING_UP);
+            assertThat(RosterPublication.fetch(roster, newsroom.network.join(), newsroom.invitation)
+                            .isCrossChecked())
+                    .isFalse();
+            newsroom.admin = Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()));
+            for (int host = 2; host <= hosts; host++) newsroom.replace(host, Leaving.LOST);
+            newsroom.acceptLoss();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void anOldCopyOustsASeizedHostThatItHasNeverHeardOf(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            Administration spare = spare(newsroom, root);
+            for (int old = 1; old <= 2; old++) {
+                newsroom.replace(old, Leaving.LOST);
+                newsroom.awaitCaughtUp();
+            }
+
+            spare.replaceHost("2", Leaving.SEIZED);
+            assertThat(publish(newsroom, spare).notes()).anyMatch(note -> note.contains("has not started"));
+            for (int host : List.of(3, 4))
+                assertThat(newsroom.host(host).store().standing().view().hosts())
+                        .doesNotContain(newsroom.key(5).address());
         }
     }
 

@@ -72,6 +72,9 @@ import org.hollowmere.testing.Disks;
 
 /** A newsroom with real hosts and desks, on real disks and a {@link FakeTransports}. Hosts are numbered from 1. */
 final class FakeNewsroom implements AutoCloseable {
+    /** One page, which has only the header. */
+    static final int EMPTY_DATABASE_BYTES = 4096;
+
     static final String PASSPHRASE = "correct horse battery staple";
 
     final FakeTransports network = new FakeTransports();
@@ -377,7 +380,7 @@ final class FakeNewsroom implements AutoCloseable {
                 "the imports",
                 () -> running.keySet().stream()
                         .map(this::disk)
-                        .allMatch(disk -> Files.notExists(disk.resolve("host.db"))
+                        .allMatch(disk -> disk.resolve("host.db").toFile().length() <= EMPTY_DATABASE_BYTES
                                 && Files.notExists(disk.resolve("host.db.imported"))));
     }
 

@@ -127,7 +127,12 @@ public final class FakeGroup implements AutoCloseable {
 
     /** A second machine with a host's key. Once it is started, calls to that address reach it. */
     public int twinOf(int host) {
-        keys.add(key(host));
+        return add(key(host));
+    }
+
+    /** A machine with that key and an empty disk, which does not run yet. */
+    public int add(SeatKey key) {
+        keys.add(key);
         return keys.size() - 1;
     }
 

@@ -118,6 +118,9 @@ final class MailHostsCommand {
         Operator.Report report = online(group, join, operator -> {
             Operator.Report answers = operator.status(STATUS_LIMIT);
             group.learn(operator.group().view(), answers.quorum()::serves);
+            if (answers.quorum().assurance() == Assurance.ALL
+                    && answers.quorum().lastBreak().isPresent())
+                group.repeatRevocations(operator.group(), STATUS_LIMIT);
             return answers;
         });
         boolean isOpen = report.quorum().assurance().isAtLeast(Assurance.CONFIRMED);
@@ -133,10 +136,10 @@ final class MailHostsCommand {
         });
         json.put("waiting", waiting(group, text));
         output.show(json, String.join("\n", text));
-        Seating lost = group.seats().outranked().stream().findFirst().orElse(null);
+        Seating lost = group.seats().conflicts().stream().findFirst().orElse(null);
         if (lost != null) {
             throw new Problem(
-                    "This folder's host-%d.key replaces nobody: another copy of the folder has given seat %d to another host."
+                    "This folder's host-%d.key must not be started: another copy of the folder has given seat %d to another host."
                             .formatted(lost.number(), lost.seat() + 1),
                     "Run `hollowmere mail-hosts replace %d` again, with --seized if that host is in other hands, or with --cancel if it is to stay."
                             .formatted(lost.seat() + 1));
@@ -184,7 +187,12 @@ final class MailHostsCommand {
             name = "accept-loss",
             description = "Open the group again after two hosts have lost their disks, with the mail that is left.")
     void acceptLoss(@Mixin Wait wait, @Mixin JoinOptions join) throws Problem {
-        requireOpen(online(GroupFolder.open(folder), join, true, operator -> operator.acceptLoss(wait.limit())));
+        GroupFolder group = GroupFolder.open(folder);
+        requireOpen(online(group, join, true, operator -> {
+            Operator.Opening opening = operator.acceptLoss(wait.limit());
+            if (opening == Operator.Opening.OPEN) group.repeatRevocations(operator.group(), STATUS_LIMIT);
+            return opening;
+        }));
         System.out.println("The group is open.");
     }
 

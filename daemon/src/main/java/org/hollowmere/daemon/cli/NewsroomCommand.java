@@ -283,7 +283,12 @@ final class NewsroomCommand {
                     file + " exists already.",
                     "`hollowmere newsroom publish` adds to it whatever else the hosts have.");
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            describe(RosterPublication.fetch(file, router.reach(invitation).network(), invitation));
+            RosterPublication.Fetched fetched =
+                    RosterPublication.fetch(file, router.reach(invitation).network(), invitation);
+            describe(fetched.file());
+            if (!fetched.isCrossChecked())
+                System.out.println(
+                        "\nNo second host has vouched for this roster, so it may lack the latest changes. Check that it names nobody who has left.");
             System.out.println("\nIt is saved as " + file + ", which belongs beside the root key.");
         }
     }

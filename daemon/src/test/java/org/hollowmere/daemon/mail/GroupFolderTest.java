@@ -5,11 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.daemon.mail.hosts.GroupFolder;
 import org.hollowmere.daemon.mail.hosts.MailPolicy;
 import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.node.store.FileFormat;
+import org.hollowmere.store.FakeGroup;
+import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.HostedStore;
 import org.junit.jupiter.api.Test;
@@ -103,6 +112,49 @@ class GroupFolderTest {
 
         monitor.learn(started.view(), started.view().hosts()::contains);
         assertThat(hostsInANewToken(folder).hosts()).contains(started.address(), fresh.address());
+    }
+
+    @Test
+    void revocationsThatTheHostsHaveLostAreGivenAgain(@TempDir Path root) throws Exception {
+        GroupFolder group = GroupFolder.create(root.resolve("group"));
+        var seed = new Seed(Arrays.copyOf(
+                FileFormat.MAIL_GROUP.unwrap(Files.readAllBytes(root.resolve("group/group.key"))), Seed.SIZE));
+        Duration limit = Duration.ofMinutes(2);
+        try (var hosts = new FakeGroup(
+                root,
+                new FakeTransports(),
+                seed,
+                3,
+                key -> new MailPolicy(key.view().group(), 1 << 30))) {
+            List<Integer> machines = List.of(
+                    hosts.add(key(group.hostFile(0))),
+                    hosts.add(key(group.hostFile(1))),
+                    hosts.add(key(group.hostFile(2))));
+            for (int host : machines) hosts.start(host);
+            Operator operator = group.operator(hosts.network.join());
+            assertThat(operator.found(limit)).isEqualTo(Operator.Opening.OPEN);
+            for (String name : List.of("ada", "ben")) group.issue(name, 1 << 20);
+            group.revoke("ada", operator.group(), limit);
+            for (int host : machines) hosts.wipe(host);
+            for (int host : machines) hosts.start(host);
+            assertThat(operator.acceptLoss(limit)).isEqualTo(Operator.Opening.OPEN);
+
+            group.repeatRevocations(operator.group(), limit);
+            Polling.await(
+                    "the revocation",
+                    () -> hosts.host(machines.getFirst()).status().records() == 1);
+        }
+    }
+
+    @Test
+    void aFolderOfBac96f4aKeepsTheKeyThatWaits(@TempDir Path folder) throws Exception {
+        for (String name : List.of("group.key", "awaited"))
+            Files.copy(Path.of("src/test/resources/upgrade/bac96f4a/mail-hosts", name), folder.resolve(name));
+        GroupFolder.open(folder).replace(2, true);
+
+        GroupFolder group = GroupFolder.open(folder);
+        assertThat(group.seatings()).map(Seating::number).containsExactly(1, 2, 5);
+        assertThat(group.seats().waiting()).map(Seating::number).containsExactly(4);
     }
 
     private static GroupFolder backUp(Path root) throws Exception {

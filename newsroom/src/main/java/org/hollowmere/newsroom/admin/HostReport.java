@@ -16,17 +16,17 @@ record HostReport(RosterFile file, View view, Quorum holders) {
         return file.hosts().learn(view, holders::hasCaughtUp);
     }
 
-    /** Fails if a replacement that this folder has signed can never take effect. */
+    /** Fails if a replacement that this folder has signed cannot have the effect that was meant. */
     void checkSeated() throws Problem {
         RosterFile now = file.with(seats());
-        Seating lost = now.hosts().outranked().stream().findFirst().orElse(null);
+        Seating lost = now.hosts().conflicts().stream().findFirst().orElse(null);
         if (lost == null) return;
         String holder = now.label(now.seatings().stream()
                 .filter(it -> it.seat() == lost.seat())
                 .findFirst()
                 .orElseThrow());
         throw new Problem(
-                "The roster was published, but this folder's host-%d.key replaces nobody: another copy of the folder has given that place to its host %s."
+                "The roster was published, but this folder's host-%d.key must not be started: another copy of the folder has given that place to its host %s."
                         .formatted(lost.number(), holder),
                 "Put the file `roster` beside the root key. Then run `hollowmere newsroom replace-host %s` again, with --seized if it is in other hands, or with --cancel if it is to stay."
                         .formatted(holder));
@@ -35,7 +35,7 @@ record HostReport(RosterFile file, View view, Quorum holders) {
     List<String> notes() {
         var notes = new ArrayList<String>();
         for (Seating host : seats().planned().seatings()) {
-            String name = "Host " + host.number();
+            String name = "Host " + file.with(seats()).label(host);
             if (view.runOf(host.host()).filter(run -> run.startedAt() > 0).isEmpty())
                 notes.add(name + " has not started yet.");
             else if (!holders.standings().containsKey(host.host()))

@@ -62,6 +62,9 @@ public final class RosterPublication implements AutoCloseable {
      */
     public record Result(RosterFile file, Set<Address> holders, List<String> notes) {}
 
+    /** It is cross-checked if two hosts have shown it. One alone may lack the latest changes. */
+    public record Fetched(RosterFile file, boolean isCrossChecked) {}
+
     /** @param quorum the hosts that have shown all that they have */
     private record Reading(List<RosterEntry> entries, Quorum quorum) {}
 
@@ -94,15 +97,19 @@ public final class RosterPublication implements AutoCloseable {
         }
     }
 
-    /** Saves the hosts' roster, for a folder that has only the root key. */
-    public static RosterFile fetch(Path path, RpcTransport network, Invitation invitation) throws Problem {
+    /** Saves the hosts' roster, for a folder that has only the root key. One host's will do, since the others may need that folder to replace them. It is then at worst an old copy, which undoes nothing. */
+    public static Fetched fetch(Path path, RpcTransport network, Invitation invitation) throws Problem {
         RosterFile file;
+        boolean isCrossChecked;
         try (var publication = new RosterPublication(network, invitation.newsroom(), invitation.hosts())) {
             Reading theirs = publication.read();
-            if (!theirs.quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)) throw Opening.whyClosed(theirs.quorum);
+            isCrossChecked = theirs.quorum.assurance().isAtLeast(Assurance.TWO_HOSTS);
             Roster roster = Roster.of(invitation.newsroom(), theirs.entries)
-                    .orElseThrow(() -> new Problem(
-                            "The hosts have no roster.", "Publish the file `roster` from the newsroom's folder."));
+                    .orElseThrow(() -> !isCrossChecked
+                            ? Opening.whyClosed(theirs.quorum)
+                            : new Problem(
+                                    "The hosts have no roster.",
+                                    "Publish the file `roster` from the newsroom's folder."));
             file = new RosterFile(roster, Seats.of(publication.group.view()), Optional.empty(), 0);
         } catch (IOException _) {
             throw Text.problem("no_network");
@@ -110,7 +117,7 @@ public final class RosterPublication implements AutoCloseable {
         try {
             PrivateFiles.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
             file.write(path);
-            return file;
+            return new Fetched(file, isCrossChecked);
         } catch (IOException e) {
             throw Problem.cannot("write " + path, e, "Choose another --dir.");
         }

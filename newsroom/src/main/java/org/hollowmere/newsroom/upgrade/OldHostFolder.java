@@ -41,6 +41,9 @@ public final class OldHostFolder {
     private static final int LATE = 4;
     private static final int LAST = 5;
 
+    /** Of the empty database that an import leaves. An earlier program refuses it, where it would run as a host with no mail. */
+    private static final int CONVERTED = 6;
+
     // The columns of the table `items`. The tables of bodies and of the directory have a key and a value.
     private static final int ID = 0;
     private static final int PROOF = 10;
@@ -72,6 +75,7 @@ public final class OldHostFolder {
         chunks = folder.resolve("files");
         directory = folder.resolve("directory.old");
         imported = folder.resolve("host.db.imported");
+        if (version() == CONVERTED) return;
         try {
             Optional<OldRoster> stored = Database.peek(
                     database,
@@ -98,17 +102,19 @@ public final class OldHostFolder {
 
     /** The disk still counts as empty afterwards, until {@code publish} founds the group or the host has caught up. */
     public void importMail(Importer importer) throws IOException {
-        if (!Database.isAbsent(database)) {
+        if (!Database.isAbsent(database) && version() != CONVERTED) {
             rollBack();
             new Pass(importer).run();
             Platform.current().disk().publish(database, imported);
         }
         if (Files.exists(imported)) eraseOldFiles();
+        if (Database.isAbsent(database) && Files.exists(directory))
+            Database.open(database, CONVERTED, List.of()).close();
         isDone = true;
     }
 
     private int version() throws IOException {
-        return Database.versionAmong(database, LAST, EARLY, LATE);
+        return Database.versionAmong(database, LAST, EARLY, LATE, CONVERTED);
     }
 
     /** Opening it undoes a commit that was cut short, and finishes a mending. */

@@ -74,6 +74,20 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
                 .toList();
     }
 
+    /** The waiting newcomers that would oust a holder without copying from it, since they were signed in ignorance of it. */
+    private List<Seating> outdated() {
+        return waiting().stream()
+                .filter(it -> held.seatings().stream()
+                        .anyMatch(holder ->
+                                holder.seat() == it.seat() && !it.formers().contains(holder.host())))
+                .toList();
+    }
+
+    /** The newcomers that must be signed again or cancelled, because of what another copy of the folder has done. */
+    public List<Seating> conflicts() {
+        return Stream.concat(outranked().stream(), outdated().stream()).toList();
+    }
+
     /** A host of another seat whose disk may still be empty. A second such disk would close the group. */
     public Optional<Seating> newcomerBeside(int seat) {
         return newcomers.stream()
@@ -91,16 +105,17 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
      * @param seized whether the seat's earlier hosts are ousted at once, and never copied from
      */
     public Change replace(String purpose, Seed root, int seat, boolean seized) {
-        List<Seating> earlier = all().stream()
-                .filter(it -> it.seat() == seat && !outranked().contains(it))
-                .toList();
+        List<Seating> earlier = all().stream().filter(it -> it.seat() == seat).toList();
         long rank = earlier.stream()
                 .mapToLong(it -> it.rank() + 1)
                 .reduce(Math.max(1, Platform.current().wallClock()), Math::max);
         // A newcomer may not have copied from its own predecessors yet.
         List<Address> formers = Stream.concat(
-                        earlier.stream().map(Seating::host),
-                        earlier.stream().filter(newcomers::contains).flatMap(it -> it.formers().stream()))
+                        earlier.stream().filter(it -> !outranked().contains(it)).map(Seating::host),
+                        earlier.stream()
+                                .filter(it ->
+                                        newcomers.contains(it) && !conflicts().contains(it))
+                                .flatMap(it -> it.formers().stream()))
                 .distinct()
                 .limit(seized ? 0 : Seating.MAX_FORMERS)
                 .toList();

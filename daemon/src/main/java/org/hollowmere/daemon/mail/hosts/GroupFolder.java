@@ -169,14 +169,27 @@ public final class GroupFolder {
     }
 
     public void revoke(String name, GroupClient hosts, Duration limit) throws Problem, InterruptedIOException {
-        if (!Revocation.publish(root, name, hosts, limit))
-            throw new Problem(
-                    "Fewer than two hosts have confirmed it.", "Run this command again once the group is open.");
+        publishRevocation(name, hosts, limit);
         try {
             PrivateFiles.replace(tokenFile(name, REVOKED_SUFFIX), new byte[0]);
         } catch (IOException e) {
             throw Problem.cannot("note in " + folder + " that the token is revoked", e, CHECK_DISK);
         }
+    }
+
+    /** The hosts may have lost some with their disks. */
+    public void repeatRevocations(GroupClient hosts, Duration limit) throws Problem, InterruptedIOException {
+        for (Tenant tenant : tenants()) {
+            if (tenant.isRevoked()) publishRevocation(tenant.name(), hosts, limit);
+        }
+    }
+
+    private void publishRevocation(String name, GroupClient hosts, Duration limit)
+            throws Problem, InterruptedIOException {
+        if (!Revocation.publish(root, name, hosts, limit))
+            throw new Problem(
+                    "Fewer than two hosts have confirmed that the tokens for " + name + " are revoked.",
+                    "Run this command again once the group is open.");
     }
 
     /** Those whose token is still in the folder. */
