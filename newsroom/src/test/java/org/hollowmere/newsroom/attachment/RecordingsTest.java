@@ -124,6 +124,36 @@ class RecordingsTest {
         assertThat(Samples.difference(firstFrame("copy"), original)).isLessThan(5);
     }
 
+    /** x265 writes its version and its system into the track's header, and ffmpeg its own into the first frame of AAC. */
+    @ParameterizedTest
+    @ValueSource(strings = {"mp4", "mkv"})
+    void noEncoderSignsTheCopy(String ending) throws IOException {
+        String file = "a." + ending;
+        clean(
+                FFMPEG + PICTURE + SOUND + "-c:a aac -pix_fmt yuv420p -c:v libx265 -x265-params log-level=0 " + file,
+                file,
+                ending);
+
+        assertThat(Files.readString(folder.resolve(file), ISO_8859_1))
+                .contains("x265 (build")
+                .containsPattern("Lavc\\d");
+        assertThat(Files.readString(folder.resolve("copy"), ISO_8859_1))
+                .doesNotContain("x265")
+                .doesNotContainPattern("Lavc\\d");
+        assertThat(frames("copy")).isEqualTo(frames(file));
+    }
+
+    @Test
+    void aVideoThatWasTrimmedWithoutEncodingLosesWhatWasCut() throws IOException {
+        clean(CLIP + FFMPEG + "-ss 0.6 -i clip.mp4 -c copy a.mp4", "a.mp4", "mp4");
+
+        String stored =
+                "ffprobe -v error -ignore_editlist 1 -select_streams v -count_packets -show_entries stream=nb_read_packets -of csv=p=0 ";
+        assertThat(shell(folder, stored + "a.mp4").strip()).isEqualTo("25");
+        assertThat(shell(folder, stored + "copy").strip()).isEqualTo("10");
+        assertThat(Samples.difference(firstFrame("copy"), firstFrame("a.mp4"))).isLessThan(5);
+    }
+
     @Test
     void aVideoThatIsCutShortIsHeldBack() throws IOException {
         byte[] whole = made(folder, CLIP + FFMPEG + "-i clip.mp4 -c copy -movflags faststart a.mp4", "a.mp4");

@@ -6,18 +6,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Cleans video and sound with ffmpeg, by writing a new container that has only the picture and sound tracks. A track is
- * copied if its codec's own metadata can be left out or cannot exist, and is otherwise encoded again.
+ * copied if its codec's own metadata can be left out or cannot exist, and is otherwise encoded again. Each frame of AAC and
+ * AC-3 has room for free bytes. A track that was trimmed by an edit list is encoded again too, or it would keep what was cut.
  */
 final class Recordings {
     /** No playlist or reference can make it read another file, or the network. */
@@ -34,16 +39,21 @@ final class Recordings {
 
     private static final Pattern ENTRY =
             Pattern.compile("(?m)^(?:format|streams\\.stream\\.(\\d+))\\.([^=]+)=\"?(.*?)\"?$");
+    private static final Pattern DUMPED = Pattern.compile("\\\\n\\p{XDigit}{8}: ([\\p{XDigit} ]{39})");
+    private static final Pattern DISCARDED = Pattern.compile("(?m)^(\\d+),.D");
     private static final Pattern STRUCTURE =
             Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration");
     private static final Set<String> STILLS = Set.of("mjpeg", "png", "bmp", "gif", "tiff", "webp");
 
+    /** An encoder of sound begins with a few packets that are not played. */
+    private static final int MAX_PRIMING_PACKETS = 4;
+
     private enum Container {
-        MP4("mp4", "h264|hevc|av1|vp9|aac|alac|e?ac3|opus", "aac -b:a 160k"),
-        MOV("mov", "h264|hevc|aac|alac|e?ac3|pcm_[sf](16|24|32)[bl]e", "aac -b:a 160k"),
-        M4A("ipod", "aac|alac", "aac -b:a 128k"),
+        MP4("mp4", "h264|hevc|av1|vp9|alac|opus", "aac -b:a 160k"),
+        MOV("mov", "h264|hevc|alac|pcm_[sf](16|24|32)[bl]e", "aac -b:a 160k"),
+        M4A("ipod", "alac", "aac -b:a 128k"),
         WEBM("webm", "vp[89]|av1|opus", "libvorbis -q:a 6"),
-        MKV("matroska", "h264|hevc|av1|vp[89]|aac|e?ac3|opus|flac", "libvorbis -q:a 6"),
+        MKV("matroska", "h264|hevc|av1|vp[89]|opus|flac", "libvorbis -q:a 6"),
         OGG("ogg", "opus", "libvorbis -q:a 6"),
         MP3("mp3", "", "libmp3lame -q:a 2"),
         FLAC("flac", "", "flac"),
@@ -81,6 +91,19 @@ final class Recordings {
             return get("codec_type").equals("video") && !cover;
         }
 
+        /** From ffprobe's dump, whose lines have an offset, 16 bytes in hexadecimal, and the same as text. */
+        byte[] header() {
+            return HexFormat.of()
+                    .parseHex(DUMPED.matcher(get("extradata"))
+                            .results()
+                            .map(line -> line.group(1).replace(" ", ""))
+                            .collect(Collectors.joining()));
+        }
+
+        boolean hasPlainHeader() {
+            return CodecHeaders.isPlain(codec(), header());
+        }
+
         boolean isReadable() {
             return !codec().isEmpty() && !codec().equals("unknown");
         }
@@ -90,7 +113,7 @@ final class Recordings {
 
     static Copy clean(Original file, Cleaning cleaning) throws IOException {
         Path original = cleaning.scratch.store(file.stream(), file.length);
-        List<Track> all = probe(original, cleaning);
+        List<Track> all = probe(original, cleaning.scratch, cleaning::add);
         List<Track> kept = all.stream()
                 .filter(track -> (track.isPicture() || track.isSound()) && track.isReadable())
                 .toList();
@@ -104,8 +127,14 @@ final class Recordings {
         }
         Container container = containerFor(file.ending(), kept);
         Path copy = cleaning.scratch.newName("");
+        Set<Track> copied = copiedOf(kept, container, original, cleaning.scratch);
         // Otherwise half of a video, such as one that is still being copied from a phone, would pass for a whole one.
-        if (cleaning.scratch.run(command(original, kept, container, copy)).contains("partial file")) {
+        if (cleaning.scratch
+                .run(command(original, kept, copied, container, copy))
+                .contains("partial file")) {
+            throw new HeldBack(Verdict.NOT_CLEANED);
+        }
+        if (!probe(copy, cleaning.scratch, (_, _) -> {}).stream().allMatch(Track::hasPlainHeader)) {
             throw new HeldBack(Verdict.NOT_CLEANED);
         }
         Files.delete(original);
@@ -115,20 +144,41 @@ final class Recordings {
         return new Copy(container.name().toLowerCase(Locale.ROOT), length, content, null);
     }
 
+    /** Those that need not be encoded again. It readies their headers. */
+    private static Set<Track> copiedOf(List<Track> tracks, Container container, Path file, Scratch scratch)
+            throws IOException {
+        var command =
+                new ArrayList<>(List.of("ffprobe", "-of", "csv=p=0", "-show_entries", "packet=stream_index,flags"));
+        command.addAll(ONLY_THIS_FILE);
+        command.add(file.toString());
+        Map<Integer, Long> unplayed = DISCARDED
+                .matcher(scratch.run(command))
+                .results()
+                .collect(Collectors.groupingBy(packet -> Integer.valueOf(packet.group(1)), Collectors.counting()));
+        var copied = new HashSet<Track>();
+        for (Track track : tracks) {
+            boolean trimmed = unplayed.getOrDefault(track.index, 0L) > (track.isSound() ? MAX_PRIMING_PACKETS : 0);
+            if (trimmed || !container.copied.matcher(track.codec()).matches()) continue;
+            boolean mended = track.codec().equals("hevc") && !track.hasPlainHeader();
+            if (mended) CodecHeaders.makeHevcPlain(file, track.header());
+            if (mended || track.hasPlainHeader()) copied.add(track);
+        }
+        return copied;
+    }
+
     private static boolean losesAll(List<Track> all, List<Track> kept, Predicate<Track> kind) {
         return all.stream().anyMatch(kind) && kept.stream().noneMatch(kind);
     }
 
-    private static List<Track> probe(Path file, Cleaning cleaning) throws IOException {
-        var command = new ArrayList<>(List.of("ffprobe", "-of", "flat", "-show_streams", "-show_format"));
+    private static List<Track> probe(Path file, Scratch scratch, BiConsumer<String, String> tags) throws IOException {
+        var command = new ArrayList<>(List.of("ffprobe", "-of", "flat", "-show_streams", "-show_data", "-show_format"));
         command.addAll(ONLY_THIS_FILE);
         command.add(file.toString());
         var tracks = new TreeMap<Integer, Track>();
-        for (MatchResult entry :
-                ENTRY.matcher(cleaning.scratch.run(command)).results().toList()) {
+        for (MatchResult entry : ENTRY.matcher(scratch.run(command)).results().toList()) {
             String key = entry.group(2);
             if (key.startsWith("tags.") && !STRUCTURE.matcher(key.substring(5)).matches()) {
-                cleaning.add(key.replaceFirst("tags\\.(com_apple_quicktime_|com_android_)?", ""), entry.group(3));
+                tags.accept(key.replaceFirst("tags\\.(com_apple_quicktime_|com_android_)?", ""), entry.group(3));
             } else if (entry.group(1) != null) {
                 tracks.computeIfAbsent(Integer.valueOf(entry.group(1)), index -> new Track(index, new HashMap<>()))
                         .entries
@@ -157,13 +207,14 @@ final class Recordings {
         };
     }
 
-    private static List<String> command(Path original, List<Track> tracks, Container container, Path copy) {
+    private static List<String> command(
+            Path original, List<Track> tracks, Set<Track> asTheyAre, Container container, Path copy) {
         var command = new ArrayList<>(List.of("ffmpeg", "-nostdin"));
         command.addAll(ONLY_THIS_FILE);
         command.addAll(List.of("-i", original.toString()));
         for (int n = 0; n < tracks.size(); n++) {
             Track track = tracks.get(n);
-            boolean copied = container.copied.matcher(track.codec()).matches();
+            boolean copied = asTheyAre.contains(track);
             command.addAll(List.of("-map", "0:" + track.index, "-c:" + n));
             if (copied) command.add("copy");
             else if (track.isSound()) command.addAll(List.of(container.soundEncoder.split(" ")));
@@ -179,9 +230,11 @@ final class Recordings {
                         "-filter:" + n,
                         "pad=ceil(iw/2)*2:ceil(ih/2)*2"));
             String units = track.isSound() ? null : PICTURE_UNITS.get(copied ? track.codec() : "h264");
-            if (units != null) command.addAll(List.of("-bsf:" + n, "filter_units=pass_types=" + units));
+            // This makes it write a header of the units that the old one lists, and not copy the old one's bytes.
+            String first = copied && !track.hasPlainHeader() ? "hevc_mp4toannexb," : "";
+            if (units != null) command.addAll(List.of("-bsf:" + n, first + "filter_units=pass_types=" + units));
             // Apple's players open HEVC only under this name.
-            if (track.codec().equals("hevc") && container != Container.MKV)
+            if (copied && track.codec().equals("hevc") && container != Container.MKV)
                 command.addAll(List.of("-tag:" + n, "hvc1"));
         }
         command.addAll(List.of("-map_metadata", "-1", "-map_metadata:s", "-1", "-map_chapters", "-1"));
