@@ -128,3 +128,13 @@ def hidden_shape(doc: Document) -> None:
 @case(asks="cropped")
 def cropped_image(doc: Document) -> None:
     doc.shape(slide(doc), "GraphicObject", Graphic=doc.picture(), GraphicCrop=struct("text.GraphicCrop", 0, 300, 0, 0))
+
+
+@case(asks="off the slide")
+def text_beside_the_slide(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String="Draft", Position=struct("awt.Point", 40000, 0))
+
+
+@case(asks="black shape")
+def covered_text(doc: Document) -> None:
+    doc.shape(slide(doc), "Rectangle", FillColor=0)

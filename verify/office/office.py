@@ -3,6 +3,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -13,7 +14,9 @@ import uno
 
 # Where no reader sees it, and the user of the program.
 SECRET, FIRST_NAME, LAST_NAME = "Tanglewood", "Jorun", "Quillfeather"
-GIVE_UP_SECONDS = 1800  # Only so that a hang ends. A run takes a minute or two.
+# Only so that a hang ends. A case takes about a second, and a run two minutes.
+CASE_SECONDS, RUN_SECONDS = 240, 2400
+OfficeError = uno.getClass("com.sun.star.uno.Exception")
 FILTERS = dict(
     odt="writer8", docx="MS Word 2007 XML",
     ods="calc8", xlsx="Calc MS Excel 2007 XML",
@@ -36,13 +39,19 @@ def assign(thing: Any, **properties: Any) -> Any:
 
 
 class Office:
-    def __init__(self, context: Any, folder: Path) -> None:
-        self.context, self.folder = context, folder
+    def __init__(self, context: Any, folder: Path, group: int) -> None:
+        self.context, self.folder, self.group = context, folder, group
         self.desktop = self.service("frame.Desktop")
         profile = self.service("configuration.ConfigurationProvider").createInstanceWithArguments(
             "com.sun.star.configuration.ConfigurationUpdateAccess", options(nodepath="/org.openoffice.UserProfile/Data")
         )
         assign(profile, givenname=FIRST_NAME, sn=LAST_NAME).commitChanges()
+
+    def ended_if_it_hangs(self) -> contextlib.ExitStack:
+        timer, watch = threading.Timer(CASE_SECONDS, os.killpg, (self.group, signal.SIGKILL)), contextlib.ExitStack()
+        timer.start()
+        watch.callback(timer.cancel)
+        return watch
 
     def service(self, name: str) -> Any:
         return self.context.ServiceManager.createInstanceWithContext("com.sun.star." + name, self.context)
@@ -87,7 +96,7 @@ class Document:
 def started(folder: Path) -> Iterator[Office]:
     pipe = f"pipe,name=office{os.urandom(6).hex()};urp;"
     profile = "-env:UserInstallation=" + (folder / "profile").as_uri()
-    command = ["timeout", str(GIVE_UP_SECONDS), "soffice", "--headless", "--norestore", profile, "--accept=" + pipe]
+    command = ["timeout", str(RUN_SECONDS), "soffice", "--headless", "--norestore", profile, "--accept=" + pipe]
     folder.mkdir(exist_ok=True)
     settings = dict(os.environ, HOME=str(folder), TMPDIR=str(folder), LC_ALL="C.UTF-8")
     process = subprocess.Popen(command, env=settings, stderr=subprocess.DEVNULL, start_new_session=True)
@@ -100,7 +109,7 @@ def started(folder: Path) -> Iterator[Office]:
             time.sleep(0.2)
             with contextlib.suppress(uno.getClass("com.sun.star.connection.NoConnectException")):
                 context = resolver.resolve(f"uno:{pipe}StarOffice.ComponentContext")
-        yield Office(context, folder)
+        yield Office(context, folder, process.pid)
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)

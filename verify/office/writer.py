@@ -1,7 +1,7 @@
 """Text documents. Each begins as four numbered clauses."""
 from typing import Any
 
-from office import LAST_NAME, SECRET, Document, assign, cases_of, struct
+from office import LAST_NAME, SECRET, Document, assign, cases_of, options, struct
 
 CHART, FORMULA = "12dcae26-281f-416f-a234-c3086127382e", "078B7ABA-54FC-457F-8551-6147e776a997"
 SPREADSHEET = "47BBB4CB-CE4C-4E80-a591-42d9ae74950f"
@@ -188,6 +188,18 @@ def contents_and_index(doc: Document) -> None:
 
 
 @case()
+def entries_for_absent_indexes(doc: Document) -> None:
+    insert(doc, "text.DocumentIndexMark", AlternativeText=SECRET)
+    insert(doc, "text.ContentIndexMark", AlternativeText=SECRET)
+
+
+@case()
+def bibliography_entry(doc: Document) -> None:
+    entry = doc.make("text.textfield.Bibliography", Fields=options(Identifier="Ledger", Author=SECRET))
+    doc.model.Text.insertTextContent(at(doc), entry, False)
+
+
+@case()
 def headers_and_footers(doc: Document) -> None:
     style = page(doc, HeaderIsOn=True, FooterIsOn=True, HeaderIsShared=False, FirstIsShared=False)
     for place in "HeaderTextFirst", "HeaderTextLeft", "HeaderTextRight", "FooterText":
@@ -293,6 +305,16 @@ def white_text(doc: Document) -> None:
 @case(asks="colour of its background")
 def blacked_out_text(doc: Document) -> None:
     typed(doc, SECRET, CharColor=0, CharBackColor=0)
+
+
+@case(asks="too small to read")
+def tiny_text(doc: Document) -> None:
+    typed(doc, SECRET, CharHeight=2)
+
+
+@case(asks="black shape")
+def covered_text(doc: Document) -> None:
+    doc.shape(doc.model.DrawPage, "Rectangle", FillColor=0)
 
 
 @case()

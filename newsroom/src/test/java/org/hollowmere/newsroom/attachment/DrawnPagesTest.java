@@ -148,6 +148,23 @@ class DrawnPagesTest {
     }
 
     @Test
+    void aScreenshotOnPartOfAPageKeepsItsDetail() throws IOException {
+        String script = """
+                /usr/bin/python3 -c "import cairo
+                with cairo.PDFSurface('a.pdf', 200, 400) as page:
+                    pen = cairo.Context(page)
+                    pen.scale(1 / 8, 1 / 8)
+                    pen.set_source_surface(cairo.ImageSurface(cairo.FORMAT_RGB24, 1600, 900))
+                    pen.paint()"
+                """;
+        try (Screening screening = Samples.screen(Samples.made(folder, script, "a.pdf"))) {
+            Files.write(folder.resolve("copy.pdf"), bytesOf(screening));
+        }
+        String width = Samples.shell(folder, "pdfimages -list copy.pdf | awk 'END { print $4 }'");
+        assertThat(Integer.parseInt(width.strip())).isGreaterThan(1400);
+    }
+
+    @Test
     void aTurnedPageStaysTurned() throws IOException {
         BufferedImage page = drawn(folder, picturesOf(pdf("1 0 0 rg 0 0 100 100 re f", "", "/Rotate 90", "")));
 

@@ -128,6 +128,45 @@ class FormatsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "opacity:0",
+                "font-size:0",
+                "position:absolute",
+                "text-decoration:line-through",
+                "color:#fff",
+                "background:black"
+            })
+    void soIsAPageWhoseStyleChangesWhatItSays(String style) throws IOException {
+        try (Screening screening = screen(("<html><style>b {" + style + "}</style><p>Memo <b>Novak").getBytes(UTF_8))) {
+            assertThat(screening.verdict()).isEqualTo(Verdict.OTHER_DOCUMENT);
+            assertThat(screening.outcome()).contains(style);
+        }
+    }
+
+    @Test
+    void aPageWithOrdinaryStylesKeepsItsNumbersAndItsBlocks() throws IOException {
+        String page =
+                "<html><style>p { margin: 0 auto; font: 12px/1.5 serif; color: #333 } th { color: white; background: navy }</style>"
+                        + "<section>100</section><section>200</section><ol type=a><li value=4>Pay</ol><title>Novak</title>";
+        try (Screening screening = screen(page.getBytes(UTF_8))) {
+            assertThat(bytesOf(screening))
+                    .asString(UTF_8)
+                    .contains("<div>100</div><div>200</div><ol type=\"a\"><li value=\"4\">")
+                    .doesNotContain("Novak");
+        }
+    }
+
+    @Test
+    void theOwnerOfADrawingIsAskedAboutWordsThatAreNotDrawn() throws IOException {
+        String svg = "<svg xmlns='http://www.w3.org/2000/svg'><g opacity='0'><text>Novak</text></g></svg>";
+        try (Screening screening = screen(svg.getBytes(UTF_8))) {
+            assertThat(screening.isHeldBack()).isTrue();
+            assertThat(screening.outcome()).contains("Novak");
+        }
+    }
+
     /** Each fills the prefix with what makes a pattern try again. */
     @ParameterizedTest
     @ValueSource(

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.attachment;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.newsroom.attachment.Packages.docx;
 import static org.hollowmere.newsroom.attachment.Packages.odt;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The copy of an office file has what the document shows once its changes are accepted, and no more. */
 @Tag("slow")
@@ -147,6 +149,33 @@ class ShownContentTest {
         assertThat(cleaned(odt(frame, "Pictures/1.svm", "VCLMTF\1" + SECRET)))
                 .contains("4,200")
                 .doesNotContain("svm");
+    }
+
+    @Test
+    void aHiddenSheetStaysAndItsOwnerIsAsked() throws IOException {
+        byte[] workbook = xlsx(
+                "<sheet name='Bribes' state='veryHidden' r:id='worksheets/sheet1.xml'/>",
+                "worksheets/sheet1.xml",
+                "<worksheet>4200</worksheet>");
+        try (Screening screening = screen(Samples.zip("a.xlsx", new String(workbook, ISO_8859_1)))) {
+            assertThat(screening.isHeldBack()).isTrue();
+            assertThat(screening.outcome()).contains("hidden sheets (“Bribes” in “a.xlsx”)");
+            assertThat(unzipped(unzipped(bytesOf(screening)).getBytes(ISO_8859_1)))
+                    .contains("4200");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/covered-text-is-not-found.md")
+    void textBehindAWhiteShapeIsAskedAbout() throws IOException {
+        String place = " x='1cm' y='1cm' width='9cm' height='2cm'";
+        String slide =
+                "<style:style style:name='white'><style:graphic-properties draw:fill='solid' draw:fill-color='#ffffff'/></style:style>"
+                        + "<draw:page><draw:frame" + place + "><text:p>" + SECRET
+                        + "</text:p></draw:frame><draw:rect draw:style-name='white'" + place + "/></draw:page>";
+        try (Screening screening = screen(odt(slide))) {
+            assertThat(screening.isHeldBack()).isTrue();
+        }
     }
 
     private static String cleaned(byte[] file) throws IOException {

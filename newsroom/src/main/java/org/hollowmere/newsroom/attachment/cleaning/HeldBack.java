@@ -28,6 +28,11 @@ final class HeldBack extends RuntimeException {
         };
     }
 
+    /** The same, with the cause after it. */
+    HeldBack because(String key, String example) {
+        return new HeldBack(outcome + " " + Text.of(key, Examples.quoted(example)), verdict);
+    }
+
     /** The same, said of the archive or document that has this member. */
     HeldBack inside(String member) {
         return new HeldBack(Text.of("screening_member", Text.firstLine(member, 100), outcome), verdict);

@@ -18,6 +18,8 @@ enum Hidden {
     SLIDES,
     NOTES,
     SHAPES,
+    /** A black shape, as people draw over what they mean to remove. */
+    COVERED,
     CROPPED,
     /** The workbook behind a chart, the cache of a pivot table, or an embedded document. */
     DATA;

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
+import java.awt.geom.Rectangle2D;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 
@@ -14,6 +16,9 @@ import javax.xml.stream.XMLStreamException;
 final class HiddenInOpenDocument implements XmlWalk {
     private static final int MAX_STYLES = 20;
     private static final Pattern POSITIVE_LENGTH = Pattern.compile("[(, ][0.]*[1-9]");
+
+    private static final Pattern LENGTH = Pattern.compile("(-?\\d*\\.?\\d+)(cm|in|pt|mm)");
+    private static final Pattern TINY = Pattern.compile("[0-2](\\.\\d+)?pt");
 
     // What an element hands down to its content. No attribute's name has a space.
     private static final String HIDDEN_AS = "hidden as";
@@ -24,6 +29,11 @@ final class HiddenInOpenDocument implements XmlWalk {
 
     /** All the attributes of each style and of its properties. */
     private final Map<String, Map<String, String>> styles = new HashMap<>();
+
+    private final Map<String, Rectangle2D> pages = new HashMap<>();
+
+    /** The name among those pages, by that of a master page. */
+    private final Map<String, String> layouts = new HashMap<>();
 
     private final Set<String> hiddenLayers = new HashSet<>();
 
@@ -46,9 +56,7 @@ final class HiddenInOpenDocument implements XmlWalk {
         }
         // A chart or a formula shows all that it has.
         XmlWalk embedded = tag -> {
-            if (tag.name().matches("spreadsheet|text|presentation|drawing")
-                    && tag.parent() != null
-                    && tag.parent().name().equals("body")) {
+            if (tag.name().matches("spreadsheet|text|presentation|drawing") && tag.isBelow("body")) {
                 cleaning.ask(Hidden.DATA, "");
             }
         };
@@ -72,6 +80,12 @@ final class HiddenInOpenDocument implements XmlWalk {
             case "layer" -> {
                 if (tag.get("display").matches("none|printer")) hiddenLayers.add(tag.get("name"));
             }
+            case "page-layout-properties" ->
+                pages.put(
+                        tag.inherited("name"),
+                        new Rectangle2D.Double(
+                                0, 0, millimetres(tag.get("page-width")), millimetres(tag.get("page-height"))));
+            case "master-page" -> layouts.put(tag.get("name"), tag.get("page-layout-name"));
             case "table" -> {
                 columns.clear();
                 column = 0;
@@ -101,6 +115,7 @@ final class HiddenInOpenDocument implements XmlWalk {
                 }
             }
         }
+        if (tag.isBelow("page") && isOffSlide(tag)) cleaning.ask(Hidden.SHAPES, "");
         if (!style.isEmpty()) applyStyle(tag, style);
     }
 
@@ -142,6 +157,13 @@ final class HiddenInOpenDocument implements XmlWalk {
         if (tag.name().equals("page") && property(style, "visibility").equals("hidden"))
             cleaning.ask(Hidden.SLIDES, "");
         if (POSITIVE_LENGTH.matcher(property(style, "clip")).find()) cleaning.ask(Hidden.CROPPED, "");
+        hideIf(TINY.matcher(property(style, "font-size")).matches(), tag, Hidden.TEXT);
+        if (property(style, "fill-color").equals("#000000")
+                && property(style, "fill").matches("solid|")
+                && !tag.get("width").isEmpty()
+                && !tag.isWithin("master-page")) {
+            cleaning.ask(Hidden.COVERED, "");
+        }
         String letters = property(style, "use-window-font-color").equals("true") ? "auto" : property(style, "color");
         if (!letters.isEmpty()) tag.attributes().put(LETTERS, letters);
         String behind = property(style, "background-color");
@@ -149,6 +171,29 @@ final class HiddenInOpenDocument implements XmlWalk {
         // Any other shape or picture may lie behind a shape.
         else if (!tag.get("width").isEmpty() || tag.name().endsWith("page"))
             tag.attributes().put(BEHIND, "unknown");
+    }
+
+    private boolean isOffSlide(Tag shape) {
+        Rectangle2D page = pages.get(layouts.getOrDefault(shape.inherited("master-page-name"), ""));
+        return page != null
+                && !shape.get("x").isEmpty()
+                && !page.intersects(
+                        millimetres(shape.get("x")),
+                        millimetres(shape.get("y")),
+                        millimetres(shape.get("width")) + 1,
+                        millimetres(shape.get("height")) + 1);
+    }
+
+    private static double millimetres(String length) {
+        Matcher parts = LENGTH.matcher(length);
+        if (!parts.matches()) return 0;
+        return Double.parseDouble(parts.group(1))
+                * switch (parts.group(2)) {
+                    case "cm" -> 10;
+                    case "in" -> 25.4;
+                    case "pt" -> 25.4 / 72;
+                    default -> 1;
+                };
     }
 
     private String property(String style, String name) {

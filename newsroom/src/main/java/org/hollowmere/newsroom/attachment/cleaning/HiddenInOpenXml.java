@@ -3,6 +3,8 @@ package org.hollowmere.newsroom.attachment.cleaning;
 import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.attribute;
 import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.child;
 
+import java.awt.geom.Point2D;
+import java.awt.geom.Rectangle2D;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +20,8 @@ final class HiddenInOpenXml implements XmlWalk {
     private final Cleaning cleaning;
     private final BitSet blankStyles = new BitSet();
     private final BitSet hiddenColumns = new BitSet();
+    private final Rectangle2D slide = new Rectangle2D.Double();
+    private final Point2D corner = new Point2D.Double();
     private boolean inHiddenRow;
     private int column;
 
@@ -29,6 +33,8 @@ final class HiddenInOpenXml implements XmlWalk {
         var search = new HiddenInOpenXml(cleaning);
         byte[] styles = copy.get("xl/styles.xml");
         if (styles != null) search.readCellStyles(XmlTree.parse(styles));
+        byte[] presentation = copy.get("ppt/presentation.xml");
+        if (presentation != null) search.walk(presentation);
         var word = new HiddenInWord(copy, cleaning);
         for (var part : copy.entrySet()) {
             if (part.getKey().matches("(.*/)?(embeddings|pivotCache)/.*")) cleaning.ask(Hidden.DATA, "");
@@ -61,6 +67,28 @@ final class HiddenInOpenXml implements XmlWalk {
             case "sld" -> askIf(tag.get("show").matches("0|false"), Hidden.SLIDES, "");
             case "cNvPr", "docPr" -> askIf(tag.isOn("hidden"), Hidden.SHAPES, "");
             case "shape", "rect" -> askIf(tag.get("style").contains("visibility:hidden"), Hidden.SHAPES, "");
+            case "sldSz" -> slide.setRect(0, 0, length(tag, "cx"), length(tag, "cy"));
+            case "off" -> corner.setLocation(length(tag, "x"), length(tag, "y"));
+            case "ext" ->
+                askIf(
+                        tag.isBelow("xfrm")
+                                && tag.isWithin("sld")
+                                && !tag.isWithin("grpSp")
+                                && !slide.intersects(
+                                        corner.getX() - 1,
+                                        corner.getY() - 1,
+                                        length(tag, "cx") + 2,
+                                        length(tag, "cy") + 2),
+                        Hidden.SHAPES,
+                        "");
+            case "srgbClr", "schemeClr", "prstClr" ->
+                askIf(
+                        tag.get("val").matches("000000|tx1|dk1|black")
+                                && (tag.isBelow("solidFill", "spPr", "sp") || tag.isBelow("solidFill", "spPr", "wsp"))
+                                && !tag.isWithin("sldLayout")
+                                && !tag.isWithin("sldMaster"),
+                        Hidden.COVERED,
+                        "");
             case "srcRect" -> askIf(anyPositive(tag, "l", "t", "r", "b"), Hidden.CROPPED, "");
             case "imagedata" ->
                 askIf(anyPositive(tag, "cropleft", "croptop", "cropright", "cropbottom"), Hidden.CROPPED, "");
@@ -121,6 +149,10 @@ final class HiddenInOpenXml implements XmlWalk {
 
     private static List<Element> listed(Element styles, String list) {
         return child(styles, list).map(XmlTree::children).orElse(List.of());
+    }
+
+    private static double length(Tag tag, String attribute) {
+        return tag.get(attribute).matches("-?\\d+") ? Double.parseDouble(tag.get(attribute)) : 0;
     }
 
     private static boolean isHidden(Tag tag, String size) {

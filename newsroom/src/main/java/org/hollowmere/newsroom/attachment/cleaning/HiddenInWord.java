@@ -48,7 +48,10 @@ final class HiddenInWord {
                 case "none" -> colour.equalsIgnoreCase(shading(run, formats, page));
                 default -> false;
             };
-            if (vanishes || (blends && !text.isBlank())) cleaning.ask(Hidden.TEXT, text);
+            boolean tiny = first(formats, "rPr", "sz", "val")
+                    .filter(halfPoints -> halfPoints.matches("[0-4]"))
+                    .isPresent();
+            if (vanishes || ((blends || tiny) && !text.isBlank())) cleaning.ask(Hidden.TEXT, text);
         }
     }
 

@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.xml.namespace.QName;
+import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.hollowmere.newsroom.attachment.cleaning.XmlFilter.Action;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Document;
+import org.jsoup.nodes.Element;
 import org.jsoup.safety.Cleaner;
 import org.jsoup.safety.Safelist;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,20 @@ final class Markup {
     /** Its owner cannot have seen such a part, and to remove it would take a browser's knowledge of styles. */
     private static final Pattern SWITCHED_OFF =
             Pattern.compile("(?i)\\b(display|visibility)\\s*+[:=][\\s\"]*+(none|hidden|collapse)");
+
+    /** What a browser does not show, or shows something else in place of. */
+    private static final String NOT_PLAIN =
+            "script, svg, math, object, input, textarea, select, [hidden], [popover], template,"
+                    + " noscript, dialog:not([open]), details:not([open]), iframe, canvas, audio, video, datalist, noembed, noframes,"
+                    + " meter, progress, bdo";
+
+    /** Without their tags, the words of one would run into the next one's. */
+    private static final String OTHER_BLOCKS =
+            "section, article, header, footer, main, nav, aside, address, center, figure,"
+                    + " figcaption, form, fieldset, legend, details, summary, dialog, hgroup, menu";
+
+    private static final Pattern TRANSPARENT =
+            Pattern.compile("(?<!stroke-|stop-|flood-)(opacity|font-size)[:=]\\s*0*\\.?0+(?![.\\d])");
 
     private Markup() {}
 
@@ -64,7 +81,31 @@ final class Markup {
         String text = new String(copy, UTF_8);
         if (OUTSIDE.matcher(text).find()) throw new HeldBack(Verdict.LINK_REMAINS);
         if (SWITCHED_OFF.matcher(text).find()) throw new HeldBack(Verdict.OTHER_PICTURE);
+        inspectSvg(file, cleaning);
         return Copy.of("svg", copy);
+    }
+
+    /** Finds its maker among its metadata, and the words that it has and may not draw. */
+    private static void inspectSvg(byte[] file, Cleaning cleaning) throws IOException {
+        var search = new XmlWalk() {
+            @Override
+            public void start(Tag tag) {
+                boolean unseen = tag.name().matches("defs|symbol")
+                        || TRANSPARENT.matcher(tag.attributes().toString()).find();
+                if (unseen) tag.attributes().put("not drawn", "true");
+            }
+
+            @Override
+            public void text(Tag tag, String text) {
+                if (tag.isWithin("creator")) cleaning.add("author", text);
+                if (tag.isWithin("text") && !tag.inherited("not drawn").isEmpty()) cleaning.ask(Hidden.TEXT, text);
+            }
+        };
+        try {
+            search.walk(file);
+        } catch (XMLStreamException e) {
+            throw new IOException("XML is malformed", e);
+        }
     }
 
     /** Only text and tables are kept, so a page that shows anything else is held back. */
@@ -72,25 +113,24 @@ final class Markup {
         Document page = Jsoup.parse(new ByteArrayInputStream(file), null, "");
         page.select("meta[name]").forEach(field -> cleaning.add(field.attr("name"), field.attr("content")));
         if (!page.select("[href]:not([href^=#]), [src]").isEmpty()) throw new HeldBack(Verdict.LINK_REMAINS);
-        if (!page.select("script, svg, math, object, input, textarea, select").isEmpty() || hasUnseenPart(page))
-            throw new HeldBack(Verdict.OTHER_DOCUMENT);
+        Element unknown = page.selectFirst(NOT_PLAIN);
+        if (unknown != null) throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_element", unknown.tagName());
+        Optional<String> style = PageStyles.firstThatMatters(page);
+        if (style.isPresent()) throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_style", style.get());
+        page.select("title").remove();
+        page.select(OTHER_BLOCKS).tagName("div");
         cleaning.note("file_page");
         Safelist shown = Safelist.none()
                 .addTags("h1 h2 h3 h4 h5 h6 p div br hr pre blockquote b i u s strike del ins em strong sub sup code"
                         .split(" "))
                 .addTags("ul ol li dl dt dd table caption thead tbody tfoot tr th td".split(" "))
-                .addAttributes(":all", "colspan", "rowspan", "start", "dir");
+                .addAttributes(":all", "colspan", "rowspan", "start", "dir")
+                .addAttributes("ol", "type", "reversed")
+                .addAttributes("li", "value");
         Document copy = new Cleaner(shown).clean(page);
         copy.charset(UTF_8);
         copy.outputSettings().prettyPrint(false);
         return Copy.of("html", ("<!DOCTYPE html>" + copy.outerHtml()).getBytes(UTF_8));
-    }
-
-    private static boolean hasUnseenPart(Document page) {
-        return !page.select("[hidden], [popover], template, noscript, dialog:not([open]), details:not([open])")
-                        .isEmpty()
-                || SWITCHED_OFF.matcher(page.select("style").html()).find()
-                || page.select("[style]").eachAttr("style").stream().anyMatch(SWITCHED_OFF.asPredicate());
     }
 
     private static String cleanInline(String address, Cleaning cleaning) throws IOException {

@@ -48,6 +48,8 @@ final class OfficeXml implements PartRules {
     private final BitSet usedStrings;
     private int strings;
     private boolean inCellOfString;
+    private boolean evenPagesDiffer;
+    private boolean firstPageDiffers;
     private String element = "";
 
     /** @param usedStrings the numbers of a workbook's shared strings that cells show, to which each sheet adds */
@@ -68,6 +70,13 @@ final class OfficeXml implements PartRules {
         String namespace = String.valueOf(xml.getNamespaceURI());
         if (name.equals("c")) inCellOfString = "s".equals(xml.getAttributeValue(null, "t"));
         if (name.equals("si") && depth == 1) return usedStrings.get(strings++) ? Action.KEEP : Action.EMPTY;
+        if (name.equals("headerFooter")) {
+            evenPagesDiffer = isOn(xml, "differentOddEven");
+            firstPageDiffers = isOn(xml, "differentFirst");
+        }
+        if (name.equals("evenHeader") || name.equals("evenFooter")) return evenPagesDiffer ? Action.KEEP : Action.DROP;
+        if (name.equals("firstHeader") || name.equals("firstFooter"))
+            return firstPageDiffers ? Action.KEEP : Action.DROP;
         if (name.equals("binData")) throw new HeldBack(Verdict.UNKNOWN_PART, "w:binData");
         if (name.equals("moveTo") && namespace.contains("/drawingml/")) return Action.KEEP;
         Set<String> listed = depth == 1 ? ONLY_THESE.get(part) : null;
@@ -112,6 +121,10 @@ final class OfficeXml implements PartRules {
     private static boolean isExtension(XMLStreamReader xml) {
         return xml.getLocalName().equals("extLst")
                 && String.valueOf(xml.getNamespaceURI()).matches(".*/(drawingml|presentationml)/(2006/)?main");
+    }
+
+    private static boolean isOn(XMLStreamReader xml, String attribute) {
+        return String.valueOf(xml.getAttributeValue(null, attribute)).matches("1|true");
     }
 
     private static Set<String> names(String list) {

@@ -31,11 +31,14 @@ final class OpenDocumentXml implements PartRules {
     private static final Pattern UNSEEN_ATTRIBUTES =
             Pattern.compile("(paragraph-)?rsid|protection-key.*|printer-name|description");
 
-    /** A viewer would compute these again from the properties, the file's name, a database or its own user. */
-    private static final Pattern FROZEN_FIELDS = Pattern.compile("title|subject|description|keywords|user-defined"
-            + "|(initial-)?creator|(creation|modification|print)-(date|time)|printed-by|editing-(cycles|duration)"
-            + "|(file|template|author)-name|author-initials|sender-.*|database-(display|name|row-number|next|row-select)"
-            + "|conditional-text");
+    /**
+     * A viewer would compute these again from the properties, the file's name, a database or its own user.
+     * The last few have words that they do not show. */
+    private static final Pattern FROZEN_FIELDS = Pattern.compile(
+            "title|subject|description|keywords|user-defined"
+                    + "|(initial-)?creator|(creation|modification|print)-(date|time)|printed-by|editing-(cycles|duration)"
+                    + "|(file|template|author)-name|author-initials|sender-.*|database-(display|name|row-number|next|row-select)"
+                    + "|conditional-text|bibliography-mark|drop-down|label|(toc|alphabetical-index|user-index)-mark(-start|-end)?");
 
     private static final Pattern SHAPES = Pattern.compile(
             "frame|g|rect|line|poly(line|gon)|path|circle|ellipse|connector|caption|measure|control|custom-shape");

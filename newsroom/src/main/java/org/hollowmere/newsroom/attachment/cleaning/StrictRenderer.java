@@ -56,6 +56,11 @@ final class StrictRenderer extends PDFRenderer {
     private static final float PIXELS_FOR_A_LETTER = 11;
     private static final double MAX_PIXELS = 100e6;
 
+    /** A picture between these sizes that is packed without loss may be a screenshot. */
+    private static final double MIN_SCREEN_PIXELS = 1e6;
+
+    private static final double MAX_SCREEN_PIXELS = 15e6;
+
     private final SubstituteFonts substitutes = new SubstituteFonts();
     private final Map<PDFont, BitSet> checked = new HashMap<>();
     private final Set<COSBase> parsed = new HashSet<>();
@@ -154,6 +159,15 @@ final class StrictRenderer extends PDFRenderer {
         @Override
         public void drawImage(PDImage picture) throws IOException {
             hasTones = true;
+            double pixels = (double) picture.getWidth() * picture.getHeight();
+            if (pixels >= MIN_SCREEN_PIXELS && pixels <= MAX_SCREEN_PIXELS && "png".equals(picture.getSuffix())) {
+                float pixel = Math.abs(getGraphicsState()
+                                .getCurrentTransformationMatrix()
+                                .getScalingFactorX())
+                        / picture.getWidth();
+                // Its letters are taken to be as small as a screen's.
+                smallestLetter = Math.min(smallestLetter, (PIXELS_FOR_A_LETTER + 1) * pixel);
+            }
             if (picture instanceof PDInlineImage) checkInlinePictures(getPage());
             super.drawImage(picture);
         }

@@ -14,13 +14,14 @@ import org.w3c.dom.Element;
 
 /**
  * Replaces a field of a Word document by the words that it shows, if a viewer would compute it again from what the copy lacks:
- * the properties, the settings, the file's name or its owner's profile (ECMA-376 part 1, 17.16).
+ * the properties, the settings, the file's name or its owner's profile (ECMA-376 part 1, 17.16). So it does with a field that
+ * has words which it does not show, such as an entry for the index or the other branch of a condition.
  */
 final class WordFields {
-    private static final Pattern SOURCE_IS_DROPPED = Pattern.compile(
-            "(?i)\\s*(AUTHOR|TITLE|SUBJECT|KEYWORDS|COMMENTS|INFO"
-                    + "|DOCPROPERTY|DOCVARIABLE|FILENAME|FILESIZE|TEMPLATE|LASTSAVEDBY|(CREATE|SAVE|PRINT)DATE|EDITTIME|REVNUM"
-                    + "|USER(NAME|INITIALS|ADDRESS)|MERGE(FIELD|REC|SEQ)|ADDRESSBLOCK|GREETINGLINE|CITATION|BIBLIOGRAPHY)\\b");
+    private static final Pattern FROZEN = Pattern.compile("(?i)\\s*(AUTHOR|TITLE|SUBJECT|KEYWORDS|COMMENTS|INFO"
+            + "|DOCPROPERTY|DOCVARIABLE|FILENAME|FILESIZE|TEMPLATE|LASTSAVEDBY|(CREATE|SAVE|PRINT)DATE|EDITTIME|REVNUM"
+            + "|USER(NAME|INITIALS|ADDRESS)|MERGE(FIELD|REC|SEQ)|ADDRESSBLOCK|GREETINGLINE|CITATION|BIBLIOGRAPHY"
+            + "|XE|TC|TA|IF|FILLIN|PRIVATE)\\b");
 
     private static final class Field {
         final StringBuilder instruction = new StringBuilder();
@@ -41,7 +42,7 @@ final class WordFields {
 
     static void freeze(Element story) {
         for (Element field : all(story, "fldSimple")) {
-            if (!SOURCE_IS_DROPPED.matcher(attribute(field, "instr")).lookingAt()) continue;
+            if (!FROZEN.matcher(attribute(field, "instr")).lookingAt()) continue;
             for (Element shown : children(field)) field.getParentNode().insertBefore(shown, field);
             remove(field);
         }
@@ -59,8 +60,8 @@ final class WordFields {
     }
 
     private static void end(Field field, ArrayDeque<Field> open) {
-        boolean frozen = field.drawsOnFrozen
-                || SOURCE_IS_DROPPED.matcher(field.instruction).lookingAt();
+        boolean frozen =
+                field.drawsOnFrozen || FROZEN.matcher(field.instruction).lookingAt();
         if (frozen) field.unseen.forEach(XmlTree::remove);
         Field outer = open.peek();
         if (outer == null) return;

@@ -31,6 +31,16 @@ interface XmlWalk {
             return name.equals(element) || (parent != null && parent.isWithin(element));
         }
 
+        /** Whether its parent has the first name, that one's parent the second, and so on. */
+        boolean isBelow(String... elements) {
+            Tag above = this;
+            for (String element : elements) {
+                above = above.parent;
+                if (above == null || !above.name.equals(element)) return false;
+            }
+            return true;
+        }
+
         int number(String attribute, int otherwise) {
             return get(attribute).isEmpty() ? otherwise : Integer.parseInt(get(attribute));
         }
