@@ -27,6 +27,7 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.ReplyExport;
@@ -203,8 +204,12 @@ class TruthfulnessTest {
             SourceThread.Reply reply = visit.read().replies().getFirst();
             assertThat(visit.areFilesDeleted(reply)).isFalse();
 
-            newsroom.stop(2);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.Check check
+                        && check.ids().contains(Records.idOf(reply.id()))) throw new IOException("the line is cut");
+            };
             assertThatThrownBy(() -> visit.delete(reply)).hasMessageStartingWith(Text.of("problem_not_deleted"));
+            newsroom.network.tap = (_, _, _) -> {};
             assertThat(newsroom.replies(source)).hasSize(1);
             assertThat(visit.areFilesDeleted(reply)).isTrue();
         }

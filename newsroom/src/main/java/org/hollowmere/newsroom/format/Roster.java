@@ -123,9 +123,9 @@ public final class Roster {
                 .map(type::cast);
     }
 
-    /** Grows with every hiring and dismissal. */
-    public int size() {
-        return (int) (entries.size() - all(Renewal.class).count());
+    /** Grows with every hiring, dismissal and renewal. */
+    public int revision() {
+        return (int) (entries.size() - all(Renewal.class).count()) + terms().number();
     }
 
     public Roster merge(Roster other) {

@@ -84,7 +84,11 @@ public final class Export {
             } finally {
                 Files.deleteIfExists(draft);
             }
-            desk.inbox().markRead(contents.withRepeats());
+            try {
+                desk.inbox().markRead(contents.withRepeats());
+            } catch (IOException e) {
+                remark.accept(Text.of("desk_not_marked_read", desk.problem(e).what()));
+            }
             return saved;
         } catch (IOException e) {
             throw JournalistStore.diskProblem(folder, e);

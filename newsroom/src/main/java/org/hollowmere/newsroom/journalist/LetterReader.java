@@ -77,10 +77,10 @@ final class LetterReader implements MailFetch.Reader {
 
     /** The last page's {@link Page#complete} are the hosts of which the desk now has everything. */
     Page fetch(HostGroup hosts) throws Problem, IOException {
-        seen.forgetDeferred(roster.size());
+        seen.forgetDeferred(roster.revision());
         Cursor from = desk.vault()
                 .get(Vault.Kind.LOG_CURSOR, null, SavedCursor::read)
-                .filter(saved -> saved.roster == roster.size() && borrowed.isEmpty() && !inbox.hasDamagedLetters())
+                .filter(saved -> saved.roster == roster.revision() && borrowed.isEmpty() && !inbox.hasDamagedLetters())
                 .map(SavedCursor::cursor)
                 .orElse(Cursor.START);
         byte[] credential = Encoding.bytesOf(
@@ -90,7 +90,7 @@ final class LetterReader implements MailFetch.Reader {
         takeTombstones();
         erasures.afterFetch(last.complete().assurance() == Assurance.ALL);
         if (!last.next().equals(from))
-            desk.vault().put(Vault.Kind.LOG_CURSOR, null, new SavedCursor(roster.size(), last.next())::write);
+            desk.vault().put(Vault.Kind.LOG_CURSOR, null, new SavedCursor(roster.revision(), last.next())::write);
         return last;
     }
 
@@ -177,7 +177,7 @@ final class LetterReader implements MailFetch.Reader {
             if (author != null && roster.isDismissed(author) && opened.erasure().isEmpty())
                 missingReplies.onRemovedAuthor(letter);
             // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.
-            inbox.defer(item, opened, roster.size());
+            inbox.defer(item, opened, roster.revision());
         } else if (opened.erasure().isPresent()) {
             erasures.add(item, opened.erasure().get());
         } else {

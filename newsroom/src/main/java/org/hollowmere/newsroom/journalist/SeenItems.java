@@ -28,7 +28,7 @@ final class SeenItems {
         NOT_RECORDED
     }
 
-    /** @param roster the {@link Roster#size} that did not vouch for it, or {@link #FINAL} */
+    /** @param roster the {@link Roster#revision} that did not vouch for it, or {@link #FINAL} */
     record Seen(int expires, int roster, State state) {
         static Seen of(Item.Header header, State state) {
             return new Seen(header.expires(), FINAL, state);

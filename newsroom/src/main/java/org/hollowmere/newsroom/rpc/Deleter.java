@@ -24,9 +24,9 @@ record Deleter(HostGroup hosts) {
     /** A host verifies so many proofs within a second. */
     private static final int BATCH = 128;
 
-    /** Returns those that every host has. */
-    List<Tombstone> delete(List<Tombstone> tombstones) {
-        var confirmed = new ArrayList<Tombstone>();
+    /** Returns the hosts that have each. Those about which no host has answered are left out. */
+    Map<Tombstone, Quorum> delete(List<Tombstone> tombstones) {
+        var holders = new LinkedHashMap<Tombstone, Quorum>();
         try {
             for (List<Tombstone> batch :
                     tombstones.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
@@ -35,7 +35,7 @@ record Deleter(HostGroup hosts) {
                 List<Tombstone> due = batch;
                 // The second round is for hosts that have named a price.
                 for (int round = 0; ; round++) {
-                    Map<Tombstone, Integer> prices = sort(due, receipts, confirmed);
+                    Map<Tombstone, Integer> prices = sort(due, receipts, holders);
                     if (round > 0) prices.values().removeIf(price -> price == 1);
                     if (round == 2 || prices.isEmpty()) break;
                     List<Entry> entries = prove(prices);
@@ -47,11 +47,11 @@ record Deleter(HostGroup hosts) {
         } catch (Problem _) {
             // The rest are not confirmed.
         }
-        return confirmed;
+        return holders;
     }
 
-    /** Adds to {@code confirmed}, and returns the price of each tombstone that an answering host lacks. */
-    private Map<Tombstone, Integer> sort(List<Tombstone> asked, Receipts receipts, List<Tombstone> confirmed)
+    /** Updates {@code holders}, and returns the price of each tombstone that an answering host lacks. */
+    private Map<Tombstone, Integer> sort(List<Tombstone> asked, Receipts receipts, Map<Tombstone, Quorum> holders)
             throws Problem {
         var prices = new LinkedHashMap<Tombstone, Integer>();
         Today today = hosts.today();
@@ -60,9 +60,8 @@ record Deleter(HostGroup hosts) {
             boolean needless = today.hasExpired(asked.get(i).header().expires())
                     && receipts.answered().assurance() == Assurance.ALL;
             Quorum done = receipts.where(i, holding -> holding.isDeleted() || (needless && holding.isAbsent()));
-            if (done.failures().isEmpty() && done.assurance().isAtLeast(Assurance.TWO_HOSTS))
-                confirmed.add(asked.get(i));
-            else if (done.standings().size() < receipts.holdings().size())
+            holders.put(asked.get(i), done);
+            if (done.standings().size() < receipts.holdings().size())
                 prices.put(
                         asked.get(i),
                         done.failures().values().stream()

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -234,7 +235,19 @@ public final class HostGroup {
 
     /** Returns the tombstones that every host has. */
     public List<Tombstone> delete(List<Tombstone> tombstones) {
+        Map<Tombstone, Quorum> holders = offerTombstones(tombstones);
+        holders.values().removeIf(quorum -> !isEveryHost(quorum));
+        return List.copyOf(holders.keySet());
+    }
+
+    /** The same, but returns the hosts that have each. Those about which no host has answered are left out. */
+    public Map<Tombstone, Quorum> offerTombstones(List<Tombstone> tombstones) {
         return new Deleter(this).delete(tombstones);
+    }
+
+    /** Unlike {@link Assurance#ALL}, they need not serve. */
+    public static boolean isEveryHost(Quorum quorum) {
+        return quorum.failures().isEmpty() && quorum.assurance().isAtLeast(Assurance.TWO_HOSTS);
     }
 
     Records records() {

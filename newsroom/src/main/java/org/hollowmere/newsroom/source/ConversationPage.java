@@ -188,7 +188,11 @@ final class ConversationPage {
         }
         read();
         SourceSession.Sent sent = lastSent;
-        lastSent = sent != null && sent.copies() < 2 ? session.recount(sent) : null;
+        lastSent = sent != null
+                        && sent.copies() < 2
+                        && !session.settleIfDeleted(sent.items().getFirst())
+                ? session.recount(sent)
+                : null;
     }
 
     private static Map<String, Object> describe(SourceThread.Reply reply) {

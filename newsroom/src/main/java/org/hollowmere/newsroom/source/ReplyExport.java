@@ -49,7 +49,13 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
         thread.describeTips().ifPresent(display::remark);
         if (thread.replies().isEmpty()) display.remark(thread.whyNoReplies());
         if (thenDelete) {
-            for (SourceThread.Reply reply : deletable) session.delete(reply);
+            for (SourceThread.Reply reply : deletable) {
+                try {
+                    session.delete(reply);
+                } catch (Problem e) {
+                    failures.add(e);
+                }
+            }
         }
         if (!failures.isEmpty()) throw failures.getFirst();
     }

@@ -445,6 +445,11 @@ final class RecordTable implements Holdings, Closeable {
         return Math.max(0, free);
     }
 
+    /** They may use the reserve, but for the eighth that the journal of a deletion needs. */
+    long freeForTombstones() {
+        return free + reserve - reserve / 8;
+    }
+
     @Override
     public void close() throws IOException {
         database.close();

@@ -215,8 +215,9 @@ public final class Writer {
         boolean makesRoom = entry.floor().isPresent() || (entry.isTombstone() && !held.isAbsent());
         Optional<Refusal> refusal = job.offer.admission.refusal(table);
         if (refusal.isPresent()) return held.refusing(refusal.get());
-        if (!makesRoom && entry.bytes().length > table.freeDisk())
-            return held.refusing(Refusal.of(Refusal.Reason.DISK_FULL));
+        // A deletion may have to begin with the tombstone of something that is not held.
+        long room = entry.isTombstone() ? table.freeForTombstones() : table.freeDisk();
+        if (!makesRoom && entry.bytes().length > room) return held.refusing(Refusal.of(Refusal.Reason.DISK_FULL));
         table.put(entry.chargedTo(shelf.policy().accountOf(entry, table)));
         job.stored = true;
         if (held.isAbsent() && job.offer.admission instanceof Policy.Timed)

@@ -112,6 +112,25 @@ class WriterTest {
     }
 
     @Test
+    void aTombstoneOfWhatIsNotHeldMayUseMostOfTheReserve() throws Exception {
+        long space = Files.getFileStore(folder).getUsableSpace();
+        for (int times : List.of(3, 100)) {
+            var policy = new SampleRecords() {
+                @Override
+                public long diskReserve() {
+                    return times * space;
+                }
+            };
+            try (var disk = new SampleDisk(folder, SampleDisk.GROUP, policy)) {
+                disk.shelf.open(true);
+                assertThat(store(disk, SampleRecords.record(1)).refusal()).isPresent();
+                assertThat(store(disk, SampleRecords.tombstone(times)).isDeleted())
+                        .isEqualTo(times == 3);
+            }
+        }
+    }
+
+    @Test
     void aRecordThatComesAfterItsTombstoneOrFloorIsNotStored() throws Exception {
         try (var disk = SampleDisk.open(folder)) {
             disk.add(SampleRecords.floor(1), SampleRecords.tombstone(2));
