@@ -2,21 +2,18 @@ package org.hollowmere.daemon.mail;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
+import org.hollowmere.daemon.mail.box.StreamMarks;
 import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
-    private static final int REMEMBERED_ACKS = 4096;
-
     /** Told that an acknowledgement is durable, or why it is not. */
     @FunctionalInterface
     public interface Receipt {
@@ -61,7 +58,7 @@ public final class MailboxCursor {
     /** One fetch of each source, which is a page of the storage or what was kept of new mail. */
     private final Deque<Shown> fetched = new ArrayDeque<>();
     /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
-    private final SequencedMap<String, Long> acknowledged = new LinkedHashMap<>();
+    private final StreamMarks acknowledged = new StreamMarks();
     /** Earlier readers may have seen the messages up to this number. */
     private final long shownBefore;
 
@@ -100,8 +97,7 @@ public final class MailboxCursor {
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
     public boolean ack(String stream, long seq, Receipt receipt) {
         if (!acks.add(stream, seq, shownUpTo, receipt)) return false;
-        acknowledged.merge(stream, seq, Math::max);
-        if (acknowledged.size() > REMEMBERED_ACKS) acknowledged.pollFirstEntry();
+        acknowledged.raise(stream, seq);
         return true;
     }
 
@@ -174,8 +170,11 @@ public final class MailboxCursor {
         for (; !fetched.isEmpty(); fetched.remove()) {
             Shown next = fetched.element();
             boolean again = next.mayBeKnown() || next.number() <= shownBefore;
-            if (again && next.message().seq() <= acknowledged.getOrDefault(next.message().stream(), -1L)) continue;
+            if (again
+                    && acknowledged.reaches(
+                            next.message().stream(), next.message().seq())) continue;
             if (!reader.onStoredMessage(next.message(), again, () -> fetched.addFirst(next))) return;
+            pass.onShown(next.message());
             shownUpTo = Math.max(shownUpTo, next.number());
         }
     }

@@ -125,6 +125,20 @@ abstract class MailStories {
     }
 
     @Test
+    void anAckThatPassesOverARepeatAfterARestartSparesItsOriginal() throws Exception {
+        store(Mail.withKey(stored("a", 0, "first"), "key"));
+        reopen();
+        store(Mail.withKey(stored("b", 0, "again"), "key"), stored("b", 1, "behind it"));
+        assertThat(texts()).containsExactly("first", "behind it");
+        reopen();
+
+        store.remove(Map.of("b", 1L), 0, start);
+
+        reopen();
+        assertThat(texts()).containsExactly("first");
+    }
+
+    @Test
     void aReaderThatKeepsUpIsShownEachMessageOnce() throws Exception {
         store(stored("a", 0, "0"));
         reopen();

@@ -143,6 +143,100 @@ class DropStoriesTest {
         });
     }
 
+    @Test
+    void aGapIsToldToEveryReaderAlsoIfOnlyARepeatFollowsIt() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            sender.sendAndWait("s", drop);
+            world.skipDays(5);
+            sender.sendAndWait("first", drop, 0, "key");
+            owner.readAll();
+            owner.ack(owner.read.getLast());
+            owner.goAway();
+            sender.sendAndWait("s", drop, 0, "key");
+            sender.sendAndWait("s", drop);
+            world.skipDays(28);
+
+            for (int run = 0; run < 2; run++) {
+                owner = owner.onAnotherMachine();
+                assertThat(owner.readAll()).containsExactly("s/2");
+                assertThat(owner.read.getFirst().posting().followsGap()).isTrue();
+            }
+        });
+    }
+
+    @Test
+    void aResendOutlivesAnOriginalThatWasShownAndHasExpired() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            sender.sendAndWait("first", drop, 0, "key");
+            world.skipDays(5);
+            sender.sendAndWait("again", drop, 0, "key");
+            assertThat(owner.readAll()).containsExactly("first/0");
+            owner.goAway();
+            world.skipDays(28);
+
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("again/0");
+        });
+    }
+
+    @Test
+    void aKeyCountsForAsLongAsItsLetterCouldHaveWaited() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            sender.sendAndWait("first", drop, 0, "key");
+            owner.readAll();
+            owner.ack(owner.read.getFirst());
+            world.skipDays(30);
+            owner.store.warmUp();
+            owner.store.sweep(world.now());
+            sender.sendAndWait("again", drop, 0, "key");
+            world.skipDays(3);
+            sender.sendAndWait("new", drop, 0, "key");
+
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("new/0");
+        });
+    }
+
+    @Test
+    void aRevokedTokensLettersPayForTheirKeys() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            for (int i = 0; i < 1700; i++, world.sleep(0.05)) sender.send("s" + i / 4, drop, 0, "key " + i);
+            world.await("them all", () -> owner.read.size() == 1700);
+            Revocation.publish(world.root, "tenant", world.client(), Duration.ofSeconds(30));
+
+            for (Owner.Read next : owner.read) owner.ack(next);
+
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
+        });
+    }
+
+    @Test
+    void aSuspendThatHadEndedIsNotChargedToAMessage() throws Exception {
+        tell(world -> {
+            DropAddress drop = new Owner(world, world.token(QUOTA)).address();
+            var sender = new Sender(world);
+            Runnable mend = world.cut(sender.machine, _ -> true);
+            sender.networkTimeLag = 70_000;
+            Sender.Sent sent = sender.send("s", drop);
+            world.sleep(2);
+            sender.networkTimeLag = 0;
+            mend.run();
+
+            sender.awaitOutcomes();
+            assertThat(sent.outcome).isEqualTo("stored");
+        });
+    }
+
     /** The stream outlived the hosts' memory of its last ack, and so its next letter was shown after a gap that was none. */
     @Test
     void aStreamIsIdleWhileItsMachineIsSuspended() throws Exception {

@@ -63,6 +63,11 @@ final class Sender implements Reactor, Outbox.Listener {
     /** So long its monotonic clock has stood still. */
     long suspendedMillis;
 
+    /** So far its idea of the network's time is behind, as after a suspend. */
+    long networkTimeLag;
+
+    final Seed keys;
+
     private final World world;
     private final Timers timers;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -81,6 +86,7 @@ final class Sender implements Reactor, Outbox.Listener {
 
     private Sender(World world, Outbox.Sender as) {
         this.world = world;
+        keys = as.keys();
         machine = world.newMachine();
         timers = new Timers(world.now());
         SimProcess process = machine.launch();
@@ -88,7 +94,18 @@ final class Sender implements Reactor, Outbox.Listener {
             callers++;
             return new Callers.Caller(world.join(process), () -> callers--);
         };
-        outbox = new Outbox(new Outbox.Host(this, this::execute, world::now, Sleep.NEVER, opener, memory), as, this);
+        outbox = new Outbox(
+                new Outbox.Host(
+                        this,
+                        this::execute,
+                        () -> world.now() - networkTimeLag,
+                        () -> networkTimeLag == 0,
+                        world::now,
+                        Sleep.NEVER,
+                        opener,
+                        memory),
+                as,
+                this);
         World.spawn(process, () -> {
             while (true) {
                 timers.advance(world.now() - suspendedMillis);

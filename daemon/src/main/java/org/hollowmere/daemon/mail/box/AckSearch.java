@@ -2,9 +2,7 @@ package org.hollowmere.daemon.mail.box;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -17,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class AckSearch {
     /** An ack must be answered within 55 s. */
     private static final Duration LONGEST = Duration.ofSeconds(15);
-
-    private static final int REMEMBERED_STREAMS = 4096;
 
     /** The mail that came to the mailbox's address. */
     interface Listing {
@@ -33,7 +29,7 @@ final class AckSearch {
     private final ParcelIndex parcels;
     private final Listing listing;
     /** So that an ack which is sent twice costs no listing. */
-    private final SequencedMap<String, Long> done = new LinkedHashMap<>();
+    private final StreamMarks done = new StreamMarks();
     /** The acks for which the listing began. It goes on where it was when they are sent again. */
     private Map<String, Long> sought = Map.of();
 
@@ -50,9 +46,9 @@ final class AckSearch {
     void find(Map<String, Long> acks) throws StorageFailure, Malformed {
         long began = Platform.current().nanoTime();
         for (var ack : acks.entrySet()) {
-            if (covers(done, ack) || parcels.reaches(ack.getKey(), ack.getValue())) continue;
+            if (done.reaches(ack.getKey(), ack.getValue()) || parcels.reaches(ack.getKey(), ack.getValue())) continue;
             // Nobody else adds to a file, so one listing is enough.
-            if (storage.isRemote() ? !covers(sought, ack) : sought.isEmpty()) {
+            if (storage.isRemote() ? sought.getOrDefault(ack.getKey(), -1L) < ack.getValue() : sought.isEmpty()) {
                 listing.begin();
                 sought = Map.copyOf(acks);
                 after = Position.START;
@@ -73,17 +69,12 @@ final class AckSearch {
 
     /** Of an ack that named a stored message. */
     void onDone(String stream, long seq) {
-        done.merge(stream, seq, Math::max);
-        if (done.size() > REMEMBERED_STREAMS) done.pollFirstEntry();
+        done.raise(stream, seq);
     }
 
     private void step() throws StorageFailure, Malformed {
         if (after != null) after = listing.index(after);
         if (Position.START.equals(after)) after = null;
         if (walk != null && !walk.step(new DropIndexer(parcels, 0, new ArrayList<>(), false))) walk = null;
-    }
-
-    private static boolean covers(Map<String, Long> acks, Map.Entry<String, Long> ack) {
-        return acks.getOrDefault(ack.getKey(), -1L) >= ack.getValue();
     }
 }

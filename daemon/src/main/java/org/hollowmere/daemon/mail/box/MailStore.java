@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail.box;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,12 @@ public final class MailStore implements AutoCloseable {
             });
         }
 
+        /** The reader has been given it, and not only this pass. It does not wait. */
+        public void onShown(StoredMessage message) {
+            Labels known = labels;
+            if (known != null && known.pass == id) known.shown.raise(message.stream(), message.seq());
+        }
+
         /** Has the next read ask the hosts for the drop's new letters. Any thread may call it. */
         public void poll() {
             if (letters != null) letters.poll();
@@ -177,7 +184,7 @@ public final class MailStore implements AutoCloseable {
         }
 
         private void show(Parcel parcel) throws StorageFailure {
-            Object label = labelsFor(id).labelOf(parcel);
+            Object label = labelsFor(id).owners.labelOf(parcel);
             boolean isNew = own.has(parcel.position()) && parcel.position().count() > ownBefore;
             List<Shown> shown =
                     parcels.add(parcel, id, new ParcelIndex.Novelty(isNew, letters == null || letters.hasReachedEnd()));
@@ -223,8 +230,7 @@ public final class MailStore implements AutoCloseable {
     private final class Everything implements AckSearch.Listing {
         @Override
         public void begin() throws StorageFailure, Malformed {
-            storage.forgetWhatIsKnown();
-            load();
+            reload();
         }
 
         /** Another router may have shown this run's mail. */
@@ -235,7 +241,7 @@ public final class MailStore implements AutoCloseable {
         }
     }
 
-    private record Labels(long pass, LabelOwners owners) {}
+    private record Labels(long pass, LabelOwners owners, StreamMarks shown) {}
 
     private final Storage storage;
     private final Scratch scratch = new Scratch(
@@ -367,7 +373,7 @@ public final class MailStore implements AutoCloseable {
 
     /** The labels of stored messages that a reader chose, and not the router. */
     public List<String> readersLabels(int limit) throws StorageFailure {
-        return new ArrayList<>(labelsFor(passes.get()).labels(limit));
+        return new ArrayList<>(labelsFor(passes.get()).owners.labels(limit));
     }
 
     /** Whether streams of several routers had that label when the reader came, so that it names none. It does not wait. */
@@ -386,9 +392,14 @@ public final class MailStore implements AutoCloseable {
         checked(() -> {
             load();
             var streams = new LinkedHashMap<String, Long>();
-            // They may be the last of a reader whose successor has come.
-            for (var ack : acks.entrySet())
-                streams.merge(labelsFor(0).streamNamed(ack.getKey()), ack.getValue(), Math::max);
+            var shownElsewhere = new HashSet<String>();
+            for (var ack : acks.entrySet()) {
+                Labels readers = labelsFor(0); // They may be the last of a reader whose successor has come.
+                String stream = readers.owners.streamNamed(ack.getKey());
+                streams.merge(stream, ack.getValue(), Math::max);
+                if (!readers.shown.reaches(ack.getKey(), ack.getValue())) shownElsewhere.add(stream);
+            }
+            if (!shownElsewhere.isEmpty() && storage.isRemote()) reloadKeys(); // Pins say what was hidden there.
             search.find(streams);
             var removal = new Removal(storage, scratch, own, keys, parcels, networkTime);
             var found = new LinkedHashMap<String, Long>();
@@ -398,7 +409,11 @@ public final class MailStore implements AutoCloseable {
                 // Another router may have shown it. But an ack with a reader's label may be a late one for an earlier
                 // stream.
                 boolean isNamed = isFound && acks.containsKey(ack.getKey());
-                removal.acknowledge(ack.getKey(), ack.getValue(), isNamed ? Long.MAX_VALUE : shownUpTo);
+                removal.acknowledge(
+                        ack.getKey(),
+                        ack.getValue(),
+                        isNamed ? Long.MAX_VALUE : shownUpTo,
+                        !shownElsewhere.contains(ack.getKey()));
             }
             removal.finish();
             found.forEach(search::onDone);
@@ -469,24 +484,43 @@ public final class MailStore implements AutoCloseable {
         try (var _ = loading.take()) {
             long wanted = looksWanted.get();
             if (loadedFor == wanted) return;
-            storage.forEachPage(Section.NOTES, items -> {
-                for (Item item : items) notes.add(item);
-            });
-            if (recovery != null) recovery.onNotesLoaded();
-            keys.load();
+            fetchNotesAndKeys();
             loadedFor = wanted;
         }
     }
 
+    private void reload() throws StorageFailure, Malformed {
+        try (var _ = loading.take()) {
+            storage.forgetWhatIsKnown();
+            fetchNotesAndKeys();
+        }
+    }
+
+    private void reloadKeys() throws StorageFailure, Malformed {
+        try (var _ = loading.take()) {
+            storage.forget(Section.KEYS);
+            keys.load();
+        }
+    }
+
+    private void fetchNotesAndKeys() throws StorageFailure, Malformed {
+        storage.forEachPage(Section.NOTES, items -> {
+            for (Item item : items) notes.add(item);
+        });
+        if (recovery != null) recovery.onNotesLoaded();
+        keys.load();
+    }
+
     /** As they were when that pass began, or a later one. */
-    private LabelOwners labelsFor(long pass) throws StorageFailure {
+    private Labels labelsFor(long pass) throws StorageFailure {
         Labels known = labels;
-        if (known != null && known.pass >= pass) return known.owners;
+        if (known != null && known.pass >= pass) return known;
         try (var _ = loading.take()) {
             known = labels;
-            if (known == null || known.pass < pass) known = new Labels(pass, new LabelOwners(storage, own));
+            if (known == null || known.pass < pass)
+                known = new Labels(pass, new LabelOwners(storage, own), new StreamMarks());
             labels = known;
-            return known.owners;
+            return known;
         }
     }
 

@@ -85,9 +85,10 @@ final class ParcelIndex {
         return Position.read(new WireReader(row.getBytes(1)));
     }
 
-    /** For an ack to find. It decides nothing. */
+    /** For an ack to find. A file has no pins, so there every run must choose the first copy of a message. */
     void add(Parcel parcel) throws StorageFailure {
         var _ = add(parcel, 0, new Novelty(false, false));
+        if (!storage.isRemote()) for (KeyPin copy : parcel.keyed()) originals.choose(copy, 0, _ -> true);
     }
 
     /** Returns the messages that this pass has yet to show. Pass 0 shows none. A parcel keeps the mark of the latest reader's. */
@@ -112,8 +113,7 @@ final class ParcelIndex {
     }
 
     boolean takeGap(String stream, long pass) throws StorageFailure {
-        if (!hasHadGap || scratch.number("SELECT count(*) FROM gaps WHERE stream = ? AND pass = ?", stream, pass) == 0)
-            return false;
+        if (!hasGap(stream, pass)) return false;
         scratch.update("DELETE FROM gaps WHERE stream = ?", stream);
         return true;
     }
@@ -156,6 +156,10 @@ final class ParcelIndex {
         }
     }
 
+    private boolean hasGap(String stream, long pass) throws StorageFailure {
+        return hasHadGap && scratch.number("SELECT count(*) FROM gaps WHERE stream = ? AND pass = ?", stream, pass) > 0;
+    }
+
     private void insert(Parcel parcel, long number) throws StorageFailure {
         List<Parcel.Letter> letters = parcel.letters();
         scratch.update(
@@ -183,7 +187,7 @@ final class ParcelIndex {
         var shown = new ArrayList<Shown>();
         var unpinned = new ArrayList<KeyPin>();
         var asked = new HashMap<Position, Boolean>();
-        boolean hasRepeats = false;
+        var repeats = new ArrayList<byte[]>();
         for (Parcel.Letter letter : parcel.letters()) {
             boolean isNew = novelty.isNew;
             if (letter.digest().length > 0) {
@@ -192,8 +196,7 @@ final class ParcelIndex {
                 KeyPin original = originals.choose(copy, pass, other -> isStored(other, pass, asked));
                 if (!original.isSameCopy(copy) && !note.covers(letter.seq())) {
                     if (!originals.isPinned(original)) unpinned.add(original);
-                    scratch.update("REPLACE INTO repeats VALUES (?, ?)", letter.digest(), position);
-                    hasRepeats = true;
+                    repeats.add(letter.digest());
                     continue;
                 }
                 isNew = isNew && novelty.hasMetOldMail && !originals.hasRival(copy);
@@ -204,10 +207,14 @@ final class ParcelIndex {
                     new Shown(message, number == 0 ? 0 : number + letter.seq() - first, storage.isRemote() && !isNew));
         }
         keys.pin(unpinned); // Before a reader sees what follows a repeat, and acknowledges that to another run.
+        // Its erasure would hide the gap from later readers, so it waits for the ack of its successor.
+        boolean marksGap = shown.isEmpty() && hasGap(parcel.label().toString(), pass);
+        if (!marksGap)
+            for (byte[] digest : repeats) scratch.update("REPLACE INTO repeats VALUES (?, ?)", digest, position);
         scratch.update(
                 "UPDATE parcels SET pass = ?, spent = spent OR ? WHERE position = ?",
                 pass,
-                shown.isEmpty() && !hasRepeats,
+                shown.isEmpty() && repeats.isEmpty() && !marksGap,
                 position);
         return shown;
     }

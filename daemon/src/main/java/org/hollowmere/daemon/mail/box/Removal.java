@@ -44,8 +44,10 @@ final class Removal {
         originals = new Originals(scratch);
     }
 
-    /** Messages after {@code shownUpTo} are kept, since no reader has seen them. */
-    void acknowledge(String stream, long seq, long shownUpTo) throws StorageFailure, Malformed {
+    /** Messages after {@code shownUpTo} are kept, since no reader has seen them.
+     *
+     * @param wasShownHere whether the reader has been shown that message on this connection */
+    void acknowledge(String stream, long seq, long shownUpTo, boolean wasShownHere) throws StorageFailure, Malformed {
         for (List<Row> rows = parcels.of(stream, 0);
                 !rows.isEmpty();
                 rows = parcels.of(stream, rows.getLast().id())) {
@@ -54,7 +56,7 @@ final class Removal {
                         ? seq
                         : Math.min(seq, row.first() + Math.min(shownUpTo - row.number(), Integer.MAX_VALUE));
                 if (last < row.first()) return;
-                settle(row, last);
+                settle(row, last, wasShownHere);
                 if (last < row.end()) return; // Mail of an early release may have a later stream under the same label.
             }
         }
@@ -64,12 +66,12 @@ final class Removal {
     void finish() throws StorageFailure, Malformed {
         step();
         for (List<Row> rows = parcels.spent(); !rows.isEmpty(); rows = parcels.spent()) {
-            for (Row row : rows) settle(row, NO_ACK);
+            for (Row row : rows) settle(row, NO_ACK, false);
             step();
         }
     }
 
-    private void settle(Row row, long last) throws StorageFailure, Malformed {
+    private void settle(Row row, long last, boolean wasShownHere) throws StorageFailure, Malformed {
         Note before = noted.orBlank(row.position(), row.label());
         long upTo = Math.max(before.acknowledged(), Math.min(last, row.end() - 1) + 1);
         boolean isNeeded = row.unkeyedEnd() > upTo;
@@ -77,7 +79,7 @@ final class Removal {
         for (KeyPin copy : KeyPin.parse(row.keyed())) {
             if (isNeeded && copy.seq() >= upTo) break;
             if (keys.isAcknowledged(copy)) continue;
-            if (isNamed(copy, last, before)) {
+            if (isNamed(copy, last, wasShownHere, before)) {
                 acknowledged.add(copy);
             } else if (!before.covers(copy.seq())) {
                 isNeeded = true;
@@ -92,10 +94,11 @@ final class Removal {
     }
 
     /** An ack names its own message, and those before it that cannot have been hidden from its reader. */
-    private boolean isNamed(KeyPin copy, long last, Note before) throws StorageFailure {
+    private boolean isNamed(KeyPin copy, long last, boolean wasShownHere, Note before) throws StorageFailure {
         if (copy.seq() == last) return true;
         if (copy.seq() > last && !before.covers(copy.seq())) return false;
-        return originals.wasShown(copy) || !(before.spared().contains(copy.seq()) || originals.hasRival(copy));
+        return (wasShownHere && originals.wasShown(copy))
+                || !(before.spared().contains(copy.seq()) || originals.hasRival(copy));
     }
 
     private void erase(Row row) throws StorageFailure {

@@ -72,6 +72,9 @@ public interface Storage extends AutoCloseable {
     /** Another router may have changed the records. Any thread may call it, and it does not wait. */
     default void forgetWhatIsKnown() {}
 
+    /** The same, for one section. */
+    default void forget(Section section) {}
+
     /** Writes new mail, if there is room, and no parcel after its deadline. Returns why some have failed, or throws why all have. */
     Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime)
             throws StorageFailure;

@@ -212,6 +212,11 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
         drop.doubtRegistration();
     }
 
+    @Override
+    public void forget(Section section) {
+        cache(section).clear();
+    }
+
     /** It takes all its time, since the line may only be slow. A {@link #probe} tells whether the hosts are there. */
     @Override
     public Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime)

@@ -48,6 +48,8 @@ public final class DropStream implements Stream {
         final List<Message> messages = new ArrayList<>();
         final long acceptedAt = outbox.host.loop().now();
         final long acceptedAtByNetwork = outbox.host.networkTime().getAsLong();
+        final long acceptedAtByWall = outbox.host.wallClock().getAsLong();
+        final boolean wasTimeCertain = outbox.host.isTimeCertain().getAsBoolean();
         int size;
         /** It takes no more messages. */
         boolean isSealed;
@@ -68,10 +70,10 @@ public final class DropStream implements Stream {
         }
 
         long millisLeft() {
-            return GIVE_UP_MILLIS
-                    - Math.max(
-                            outbox.host.loop().now() - acceptedAt,
-                            outbox.host.networkTime().getAsLong() - acceptedAtByNetwork);
+            long age = outbox.host.networkTime().getAsLong() - acceptedAtByNetwork;
+            // The network's time may since have caught up with a suspend that had ended before.
+            if (!wasTimeCertain) age = Math.min(age, outbox.host.wallClock().getAsLong() - acceptedAtByWall);
+            return GIVE_UP_MILLIS - Math.max(outbox.host.loop().now() - acceptedAt, age);
         }
     }
 

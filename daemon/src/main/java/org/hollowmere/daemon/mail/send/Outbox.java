@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Sleep;
@@ -47,12 +48,21 @@ public final class Outbox implements Sleep.Listener {
             Reactor loop,
             Executor thread,
             LongSupplier networkTime,
+            BooleanSupplier isTimeCertain,
+            LongSupplier wallClock,
             Sleep sleep,
             Callers.Opener callers,
             Budget memory) {
         public static Host of(RouterLoop loop, Budget memory) {
             return new Host(
-                    loop, loop, loop.router()::networkTime, loop.router().sleep(), new Throwaways(loop), memory);
+                    loop,
+                    loop,
+                    loop.router()::networkTime,
+                    () -> loop.router().clock().isSynchronised(),
+                    loop::wallClock,
+                    loop.router().sleep(),
+                    new Throwaways(loop),
+                    memory);
         }
     }
 
