@@ -62,6 +62,7 @@ public final class MailboxCursor {
     /** Earlier readers may have seen the messages up to this number. */
     private final long shownBefore;
 
+    private @Nullable Runnable afterFirstLetters;
     private long shownUpTo;
 
     private boolean closing;
@@ -101,9 +102,9 @@ public final class MailboxCursor {
         return true;
     }
 
-    /** Mail for the drop is pushed from now on. */
+    /** Mail for the drop is pushed, once that has been read. Before, the watch's streams could hold up the one that stores mail. */
     void follow(Executor routersThread) {
-        pass.follow(() -> routersThread.execute(this::onNewsOfDrop));
+        afterFirstLetters = () -> pass.follow(() -> routersThread.execute(this::onNewsOfDrop));
     }
 
     void poll() {
@@ -146,6 +147,10 @@ public final class MailboxCursor {
         source.fetching = false;
         if (result.hasSpent) acks.eraseSpent();
         if (ended) return;
+        if (source == inDrop && afterFirstLetters != null) {
+            afterFirstLetters.run();
+            afterFirstLetters = null;
+        }
         source.unread |= !result.messages.isEmpty();
         fetched.addAll(result.messages);
         if (source == direct && result.messages.isEmpty() && !closeAgain.isSet()) closeOtherLogs();

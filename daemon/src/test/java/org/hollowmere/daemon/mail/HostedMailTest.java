@@ -11,6 +11,8 @@ import static org.hollowmere.daemon.mail.box.MailStore.Verdict.OVER_QUOTA;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -73,6 +75,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
 @Tag("slow")
@@ -472,6 +475,52 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    @ExpectedToFail("An ack from another connection does not say which of two copies its reader saw")
+    void aCopyThatAnotherRouterHidIsNotShownAfterItsOwnReadersAck() throws Exception {
+        try (var twin = new MailStore(open())) {
+            assertThat(twin.warmUp()).isTrue();
+            storeAt(MINUTE, Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "read too"));
+            assertThat(texts()).hasSize(2);
+            twin.store(List.of(Mail.withKey(stored("b", 0, "read"), "key")), start + MINUTE, _ -> {});
+            assertThat(Mail.texts(twin)).hasSize(1);
+        }
+        reopen();
+        store.remove(Map.of(INCOMING, 1L), 0, start);
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aNewReaderIsNotShownWhatWasAcknowledgedAtAnUnnoticedRouter(@TempDir Path data) throws Exception {
+        storeAt(HOUR, stored(INCOMING, 0, "read"), stored(StreamLabels.of(2), 0, "unread"));
+        assertThat(texts()).hasSize(2);
+        try (var twin = new MailStore(open())) {
+            twin.remove(Map.of(INCOMING, 0L), 0, start);
+        }
+        var reader = new FakeReader();
+        try (Daemon daemon = LoneRouter.start(data)) {
+            Mailbox mailbox = Mail.online(daemon, "box", store);
+
+            daemon.loop().execute(() -> mailbox.attach(reader));
+
+            assertThat(reader.shown.take().data()).asString().isEqualTo("unread");
+        }
+    }
+
+    @Test
+    void anAckFindsWhatAnotherRouterHasStoredSinceThisOneLooked() throws Exception {
+        assertThat(store.warmUp()).isTrue();
+        try (var twin = new MailStore(open())) {
+            assertThat(twin.store(List.of(stored(INCOMING, 0, "read")), start + MINUTE, _ -> {}))
+                    .containsExactly(SAFE);
+        }
+        store.remove(Map.of(INCOMING, 0L), 0, start);
+
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
     void anAckSparesAnotherRoutersStreamWithTheSameLabel() throws Exception {
         MailStore.Pass pass = store.newPass();
         assertThat(store.readersLabels(9)).isEmpty();
@@ -596,15 +645,7 @@ class HostedMailTest extends MailStories {
     /** Its router was killed while it took back a batch, and only one host has the void. */
     @Test
     void aResendIsNotConfirmedByAMessageThatIsBeingTakenBack() throws Exception {
-        freezeDuringTheNextWrite();
-        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
-        awaitSameRecords();
-        network.tap = (from, to, _) -> {
-            if (!from.equals(caller) || !to.equals(group.address(2))) throw new IOException("cut");
-        };
-        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("Fewer than two");
-        cutOff(2);
-        reopen();
+        reopenWithAVoidOnlyAtAHostThatIsCutOff();
         store.warmUp();
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
 
@@ -692,15 +733,7 @@ class HostedMailTest extends MailStories {
 
     @Test
     void norIsItErasedAsARepeatOfThatMessage() throws Exception {
-        freezeDuringTheNextWrite();
-        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
-        awaitSameRecords();
-        network.tap = (from, to, _) -> {
-            if (!from.equals(caller) || !to.equals(group.address(2))) throw new IOException("cut");
-        };
-        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("Fewer than two");
-        cutOff(2);
-        reopen();
+        reopenWithAVoidOnlyAtAHostThatIsCutOff();
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
         assertThat(texts()).hasSize(1);
         store.remove(Map.of(), 0, start);
@@ -865,6 +898,39 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void whileTheWayIsCongestedABurstOfShortMailIsNoLongWrite(@TempDir Path data) throws Exception {
+        Storage hosted = store.storage();
+        var congested = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, (_, method, arguments) -> {
+                    try {
+                        return method.getName().equals("isCongested") ? true : method.invoke(hosted, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getTargetException();
+                    }
+                });
+        var longest = new AtomicLong();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller)) longest.accumulateAndGet(request.length, Math::max);
+        };
+        var receipts = new LinkedBlockingQueue<>();
+        try (Daemon daemon = LoneRouter.start(data);
+                var slow = new MailStore(congested)) {
+            Mailbox mailbox = Mail.online(daemon, "box", slow);
+            daemon.loop().execute(() -> {
+                var stream = Mail.streamFromAPeer(receipts);
+                for (int seq = 0; seq < 30; seq++)
+                    mailbox.onMessage(
+                            stream,
+                            seq,
+                            new Message(new byte[1500]),
+                            daemon.loop().now() + 10 * MINUTE);
+            });
+            for (int seq = 0; seq < 30; seq++) assertThat(receipts.take()).isEqualTo(Receipt.STORED);
+        }
+        assertThat(longest).hasValueLessThanOrEqualTo(RpcTransport.SHORT_BYTES);
+    }
+
+    @Test
     void aSenderWithLittleTimeLeftFailsNobodyElse() throws Exception {
         Arrival hurried = hurried(stored("a", 0, "held up for ten seconds, and had five"));
 
@@ -887,6 +953,46 @@ class HostedMailTest extends MailStories {
 
         assertThat(texts()).hasSize(40);
         assertThat(received).hasValueLessThan(40 * 20_000 * 7 / 4);
+    }
+
+    @Test
+    void aMailboxThatStartsHasOneStreamToEachHostUntilTheyAnswerAndReadsItsMailOnce(@TempDir Path data)
+            throws Exception {
+        store(stored("in-0123456789abcdef", 0, "x".repeat(100_000)));
+        awaitSameRecords();
+        Duration never = Timeouts.DEFAULT.outage(); // Mail is asked of every host once one seems slow.
+        network.timeouts = new Timeouts(Timeouts.DEFAULT.retry(), never, never, never);
+        reopen();
+        var released = new CompletableFuture<Boolean>();
+        var held = new AtomicLong();
+        var bodies = new AtomicLong();
+        network.services.replaceAll((_, host) -> (from, request) -> {
+            if (!from.equals(caller)) return host.answer(from, request);
+            held.incrementAndGet();
+            released.join();
+            byte[] response = host.answer(from, request);
+            if (response.length > 100_000) bodies.incrementAndGet();
+            return response;
+        });
+        try (Daemon daemon = LoneRouter.start(data)) {
+            Mailbox mailbox = Mail.online(daemon, "box", store);
+            var reader = new FakeReader();
+            var _ = daemon.loop()
+                    .submit(() -> {
+                        MailboxCursor cursor = mailbox.attach(reader);
+                        mailbox.findReadersLabels(1, _ -> {});
+                        return cursor;
+                    })
+                    .get();
+            Polling.await("a call to each host", () -> held.get() >= 3);
+            assertThat(network.channelsOpened).filteredOn(caller::equals).hasSize(3);
+
+            released.complete(true);
+            assertThat(reader.shown.take().data()).hasSize(100_000);
+            assertThat(bodies).hasValue(1);
+        } finally {
+            released.complete(true);
+        }
     }
 
     @Test
@@ -1020,5 +1126,17 @@ class HostedMailTest extends MailStories {
         } catch (Malformed e) {
             throw new IOException(e);
         }
+    }
+
+    private void reopenWithAVoidOnlyAtAHostThatIsCutOff() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        awaitSameRecords();
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(2))) throw new IOException("cut");
+        };
+        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("Fewer than two");
+        cutOff(2);
+        reopen();
     }
 }

@@ -17,6 +17,7 @@ final class MailModel {
     /** With all its resends. */
     static final class Mail {
         final String key;
+        int copies;
         boolean isStored;
         boolean mayBeAcknowledged;
         /** Its key was deleted with the mailbox. */
@@ -82,6 +83,7 @@ final class MailModel {
     void onSent(String text, Mail mail) {
         log("sent " + text + " " + mail.key);
         byText.put(text, mail);
+        mail.copies++;
     }
 
     void onStored(String text) {
@@ -92,8 +94,12 @@ final class MailModel {
         upTo.andEarlier().forEach(mail -> mail.mayBeAcknowledged = true);
     }
 
-    void onAckAnswered(Showing upTo) {
-        upTo.andEarlier().forEach(mail -> mail.acknowledgedAt = Math.min(mail.acknowledgedAt, ++clock));
+    /** The exception is journal/bugs/passed-over-copy-comes-again.md. */
+    void onAckAnswered(Showing upTo, Connection on) {
+        for (Mail mail : upTo.andEarlier()) {
+            if (mail == upTo.mail || mail.copies == 1 || on == upTo.connection)
+                mail.acknowledgedAt = Math.min(mail.acknowledgedAt, ++clock);
+        }
     }
 
     void onDeleting() {

@@ -92,6 +92,12 @@ final class MailRouter {
         return next.connection;
     }
 
+    MailModel.Connection openAndReadAll() throws StorageFailure {
+        MailModel.Connection connection = open();
+        read(Integer.MAX_VALUE);
+        return connection;
+    }
+
     void leave() {
         if (reader != null) reader.pass.end();
         reader = null;
@@ -122,7 +128,7 @@ final class MailRouter {
         model.onAckSent(upTo);
         model.onAckSent(new MailModel.Showing(it.connection, upTo.stream(), upTo.seq(), upTo.mail()));
         store.remove(Map.of(upTo.stream(), upTo.seq()), shownUpTo, world.now());
-        model.onAckAnswered(upTo);
+        model.onAckAnswered(upTo, it.connection);
         store.sweep(world.now());
     }
 

@@ -20,12 +20,16 @@ import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.drops.MailModel.Mail;
+import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Drawn stories of one mailbox at up to three routers, with mail by address and by drop, resends, little credit, acks at any
@@ -57,6 +61,42 @@ class MailSearchTest {
         var showings = new ArrayList<Integer>();
         for (int i = 1; i <= 20; i++) World.run(Seeds.of(i), world -> showings.add(new DrawnStory(world).tell()));
         assertThat(showings).anyMatch(count -> count > 50);
+    }
+
+    /** In one, an ack passed over a copy that was only fetched. In the other, a pause made an old letter seem new. */
+    @ParameterizedTest
+    @ValueSource(longs = {112, 358})
+    void storiesThatOnceFailed(long seed) throws Exception {
+        World.run(seed, world -> assertThat(new DrawnStory(world).tell()).isPositive());
+    }
+
+    @Test
+    @ExpectedToFail("A closing takes two hosts' word that a parcel never had its receipt")
+    void aHostThatSignsForAMessageAndDeniesItCannotHaveItMadeVoid() throws Exception {
+        World.run(Seeds.of(1), world -> {
+            var model = new MailModel(world);
+            Seed keys = Seed.generate(world.random);
+            Token token = world.token(1 << 20);
+            World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+            var first = new MailRouter(world, model, keys, token);
+            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine);
+            var _ = world.cut(world.hosts.get(2).machine, it -> it == first.machine);
+            model.onSent("precious", new Mail(""));
+            var arrival = new MailStore.Arrival(
+                    new StoredMessage(StreamLabels.of(1), 0, keys.address(Suite.crypto()), Bytes.ascii("precious")),
+                    new byte[0],
+                    new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
+            first.await(() -> assertThat(first.store(List.of(arrival))).isTrue());
+            first.machine.kill();
+            liar.lies = List.of();
+            world.sleep(70);
+            var second = new MailRouter(world, model, keys, token);
+            second.await(() -> second.openAndReadAll());
+            rejoin.run();
+            world.sleep(300);
+
+            second.await(() -> second.openAndReadAll().checkHasSeenAll());
+        });
     }
 
     private static final class DrawnStory {
@@ -235,9 +275,8 @@ class MailSearchTest {
         }
 
         private MailModel.Connection readAll(MailRouter router) throws Exception {
-            MailModel.Connection connection = router.open();
+            MailModel.Connection connection = router.openAndReadAll();
             connections.add(connection);
-            router.read(1000);
             return connection;
         }
 

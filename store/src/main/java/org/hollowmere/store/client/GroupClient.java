@@ -282,7 +282,8 @@ public final class GroupClient implements AutoCloseable {
         suspected.add(host);
     }
 
-    void onSlowest(Address host) {
+    /** That host has been left behind by the other two. It is asked last, and for the least. */
+    public void onSlowest(Address host) {
         slowest = host;
     }
 

@@ -69,6 +69,11 @@ public interface Storage extends AutoCloseable {
     /** Starts to fetch what a reader will need first. */
     default void prefetch() {}
 
+    /** Whether writes take twice as long as they can. It does not wait. */
+    default boolean isCongested() {
+        return false;
+    }
+
     /** Another router may have changed the records. Any thread may call it, and it does not wait. */
     default void forgetWhatIsKnown() {}
 

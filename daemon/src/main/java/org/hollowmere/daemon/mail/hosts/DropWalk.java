@@ -90,6 +90,9 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     /** The predecessors for which letters wait. Past its bound, those wait for the next poll. */
     private final Set<Position> awaited = new HashSet<>();
 
+    /** By the network's time, once it has taken a step. */
+    private long beganAt;
+
     private @Nullable Scan scan;
     /** It has met every stored letter that was sent before this time. */
     private volatile long wholeUpTo;
@@ -107,7 +110,9 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     @Override
     public boolean step(Drop.Sink sink) throws StorageFailure {
         if (scan == null && pushed.isEmpty() && !wantsPoll.get() && NOWHERE.equals(scanFrom.get())) return false;
+        long elapsed = Futures.since(startedAt).toMillis(); // First, so that a pause can only make the start later.
         long now = hosts.networkTime();
+        if (beganAt == 0) beganAt = now - elapsed;
         var toWrite = new ArrayList<Entry>();
         if (scan == null) takePushed(now, sink, toWrite);
         else readPage(scan, now, sink, toWrite);
@@ -170,7 +175,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
             if (sink.has(news.position)) continue;
             // A scan that is due may have earlier mail.
             boolean isNext = untaken.isEmpty() && NOWHERE.equals(scanFrom.get());
-            boolean isFresh = isNew(news.position, now) && age(news.position, now) < FRESH_MILLIS;
+            boolean isFresh = isNew(news.position) && age(news.position, now) < FRESH_MILLIS;
             Candidate letter = isNext && isFresh && news.entry != null ? open(news.entry) : null;
             if (letter != null && letter.opened != null && follows(letter, sink))
                 take(letter, false, now, sink, toWrite);
@@ -294,7 +299,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
                 letter.first(),
                 letter.messages(),
                 followsGap,
-                isNew(candidate.position, now)));
+                isNew(candidate.position)));
         letter.replyTo()
                 .flatMap(it -> drop.passes().learn(it, candidate.entry.kind() == DropFormat.PAID))
                 .ifPresent(toWrite::add);
@@ -302,9 +307,8 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         if (awaited.remove(candidate.position)) scanFrom(candidate.position);
     }
 
-    private boolean isNew(Position letter, long now) {
-        return age(letter, now) + HostedDrop.CLOCK_MILLIS
-                < Futures.since(startedAt).toMillis();
+    private boolean isNew(Position letter) {
+        return 1000 * letter.began() - HostedDrop.CLOCK_MILLIS > beganAt;
     }
 
     private Candidate open(Entry entry) {

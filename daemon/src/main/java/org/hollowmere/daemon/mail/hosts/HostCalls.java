@@ -58,7 +58,10 @@ final class HostCalls implements AutoCloseable {
 
     private final RpcTransport network;
 
-    /** Hosts answer a stream's requests in order, so short calls, long writes and long reads each have their own. */
+    /**
+     * Hosts answer a stream's requests in order, so short calls, long writes and long reads each have their own. A congested
+     * router starts one stream to a peer at a time, so every read begins with a short call, whose stream new mail needs.
+     */
     private final GroupClient shortCalls;
 
     private final GroupClient longWrites;
@@ -99,6 +102,10 @@ final class HostCalls implements AutoCloseable {
         return isClosed;
     }
 
+    boolean isCongested() {
+        return shortWrites.isCongested();
+    }
+
     long networkTime() throws StorageFailure {
         return call(_ -> network.now(), patience);
     }
@@ -137,11 +144,11 @@ final class HostCalls implements AutoCloseable {
     }
 
     /** A short page, which waits for no long one. */
-    Slice peek(Tag box, Optional<RecordId> after) throws StorageFailure {
-        return scan(shortCalls, new Request.Scan(NO_CREDENTIAL, box, after, SHORT_PAGE_BYTES, true));
+    Slice peek(Tag box, byte[] credential, Optional<RecordId> after) throws StorageFailure {
+        return scan(shortCalls, new Request.Scan(credential, box, after, SHORT_PAGE_BYTES, true));
     }
 
-    /** Pages start short, and grow while they come quickly. After the first, which shows who answers, only one host sends bodies. */
+    /** Pages start short, and grow while they come quickly. Once a page or the first call has shown who answers, only one host sends bodies. */
     Slice scan(Tag box, Optional<RecordId> after) throws StorageFailure {
         return scan(box, NO_CREDENTIAL, after);
     }
@@ -256,6 +263,10 @@ final class HostCalls implements AutoCloseable {
         clients().forEach(client -> client.learn(view));
         if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED)) throw whyNot(quorum);
         unbrokenSince = quorum.lastBreak().orElse(0);
+        if (!hasAnswered) {
+            quorum.failures().keySet().forEach(longReads::onSlowest);
+            lastPage = new LastPage(Platform.current().nanoTime(), SHORT_PAGE_BYTES);
+        }
         Token newer = token.knowing(view);
         if (!hasAnswered || !token.covers(newer)) {
             token = newer;

@@ -100,7 +100,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     @Override
     public long floor(Section section) throws StorageFailure {
         RecordId end = sealer.id(new Name(section, RESTORED.position()));
-        return hosts.peek(sealer.box(section), Optional.of(end))
+        return hosts.peek(sealer.box(section), HostCalls.NO_CREDENTIAL, Optional.of(end))
                 .floor()
                 .map(found -> found.entry().version())
                 .orElse(0L);
@@ -176,6 +176,11 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     }
 
     @Override
+    public boolean isCongested() {
+        return hosts.isCongested();
+    }
+
+    @Override
     public Continuity continuity() {
         long restored = restoredAt.get();
         return restored > hosts.unbrokenSince()
@@ -193,17 +198,14 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
         hosts.probe();
     }
 
+    /** Whoever needs what fails here asks again. */
     @Override
     public void prefetch() {
-        for (Section section : SECTIONS) {
-            Platform.current().start(() -> {
-                try {
-                    var _ = list(section, Position.START);
-                } catch (StorageFailure _) {
-                    // Whoever needs it asks again.
-                }
-            });
-        }
+        var _ = Background.start(() -> {
+            var _ = list(Section.NOTES, Position.START);
+            var _ = Background.start(() -> list(Section.KEYS, Position.START));
+            return list(Section.PARCELS, Position.START);
+        });
     }
 
     @Override
@@ -314,7 +316,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
         while (items.isEmpty() && from.isPresent()) {
             // A reader's `open` waits for the notes, which are mostly few.
             Slice slice = section == Section.NOTES && after.equals(Position.START)
-                    ? hosts.peek(sealer.box(section), from)
+                    ? hosts.peek(sealer.box(section), HostCalls.NO_CREDENTIAL, from)
                     : hosts.scan(sealer.box(section), from);
             Set<RecordId> erased = repair(slice);
             for (Found found : slice.found()) {

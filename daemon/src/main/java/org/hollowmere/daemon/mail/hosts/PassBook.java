@@ -13,6 +13,7 @@ import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Tag;
 
 /**
  * The passes that a mailbox has been given for other drops. They are kept with its hosts, so that they outlive its disk. One
@@ -45,9 +46,10 @@ final class PassBook {
     }
 
     boolean load(byte[] credential) throws StorageFailure {
+        Tag box = secrets.key().passes();
         Optional<RecordId> after = Optional.empty();
         do {
-            Slice slice = hosts.scan(secrets.key().passes(), credential, after);
+            Slice slice = after.isEmpty() ? hosts.peek(box, credential, after) : hosts.scan(box, credential, after);
             try {
                 for (Found found : slice.found()) add(secrets.openPass(found.entry()), MAX_PASSES);
             } catch (Malformed e) {

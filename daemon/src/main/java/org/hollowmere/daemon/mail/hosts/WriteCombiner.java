@@ -140,7 +140,7 @@ final class WriteCombiner {
         return 0;
     }
 
-    private boolean isCongested() {
+    synchronized boolean isCongested() {
         return roundTrip / 2 - JITTER_NANOS > leastRoundTrip;
     }
 
