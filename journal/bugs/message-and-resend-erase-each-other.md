@@ -21,3 +21,5 @@ A mailbox's own parcels were safe, since a keyed one is pinned while another can
 | Pinning only when the repeat is the older one | A pin that reached one host could turn up after a run that had not seen it had erased the pinned letter. The later pin must win, so that run needs one too |
 
 As with other pins, mail is still read if the hosts refuse the pin for lack of room. [The repeat then stays](refused-pin-loses-a-message.md).
+
+**That fix has been replaced** by [the rule for erasing](../decisions/erasing-only-by-acks.md): no repeat is erased until a copy is acknowledged, and a note names the repeats that its ack has spared.

@@ -50,6 +50,17 @@ class SleepIT {
                 Event.Message fetched = next(device, Event.Message.class);
                 assertThat(fetched.data()).asString(UTF_8).isEqualTo("Good night");
                 assertThat(next(friend, Event.Message.class).from()).isEqualTo(address);
+
+                Run.await("sleep", () -> device.status().text("sleep").equals("asleep"));
+                var ack = device.ack(fetched.stream(), fetched.seq());
+                var _ = device.status();
+                assertThat(ack).isNotDone();
+            }
+            try (Client device = Client.connect(data)) {
+                device.openMailbox("me", token);
+                assertThat(device.status().text("sleep"))
+                        .as("an ack that waits holds up no `open`")
+                        .isEqualTo("asleep");
             }
         }
     }

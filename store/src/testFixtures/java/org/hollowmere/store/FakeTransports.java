@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,6 +41,9 @@ public final class FakeTransports {
     public final Map<Address, RpcTransport.Service> services = new ConcurrentHashMap<>();
     /** How many requests hosts have held so far. */
     public final AtomicInteger held = new AtomicInteger();
+
+    /** The caller of each channel that has been opened. */
+    public final Queue<Address> channelsOpened = new ConcurrentLinkedQueue<>();
 
     public volatile Tap tap = (_, _, _) -> {};
 
@@ -122,6 +127,7 @@ public final class FakeTransports {
 
             @Override
             public Channel connect(Address peer) {
+                channelsOpened.add(self);
                 return new FakeChannel(self, peer);
             }
 

@@ -104,7 +104,7 @@ final class MailFiles {
         Storage storage = OneCopyStorage.open(file, quotaBytes, isLost);
         hadAFile.add(name);
         try {
-            directory.markMailbox(name, true);
+            if (Files.notExists(directory.hostsFile(name))) directory.markMailbox(name, true);
         } catch (IOException e) {
             LoggerFactory.getLogger("mail")
                     .debug("Cannot mark a mailbox: {}", e.getMessage()); // Mail must be readable on a full disk.
@@ -155,10 +155,11 @@ final class MailFiles {
 
     /**
      * While the token is saved, the file is only ever copied again: nothing is read from it or added to it. If the hosts refuse
-     * its mail, the mailbox has one copy again.
+     * its mail, the mailbox has one copy again, unless it had hosts before the file came.
      */
     private void move(Plan plan, Token token, HostedStorage hosted) throws Problem, StorageFailure, IOException {
         String name = plan.name();
+        boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = openOneCopy(name)) {
             try {
                 if (Files.notExists(directory.hostsFile(name))) {
@@ -169,12 +170,8 @@ final class MailFiles {
                 hosted.copyFrom(here);
             } catch (StorageFailure e) {
                 if (!e.isRefusal()) throw e;
-                if (Files.exists(directory.hostsFile(name))) abandonMove(name, here);
-                throw new StorageFailure(
-                        e.kind(),
-                        "The hosts have refused the mail of the mailbox " + name
-                                + ", so it stays on this disk, with one copy.",
-                        String.valueOf(e.getMessage()));
+                if (!isBackup) throw abandonMove(name, here, e);
+                setAside(name, e);
             }
         }
         directory.markMailbox(name, false);
@@ -182,8 +179,30 @@ final class MailFiles {
         OneCopyStorage.delete(directory.mailFile(name));
     }
 
-    /** The token is kept under another name, since the file may be a backup, and the hosts have other mail. */
-    private void abandonMove(String name, Storage here) throws Problem, StorageFailure, IOException {
+    private void setAside(String name, StorageFailure refusal) throws Problem, IOException {
+        Path file = directory.mailFile(name);
+        Path aside = Path.of(file + "-refused-" + System.currentTimeMillis());
+        PrivateFiles.settle(Files.copy(file, aside));
+        LoggerFactory.getLogger("mail")
+                .warn(
+                        "The hosts of the mailbox {} have refused the mail in its file, which is kept as {}. {}",
+                        name,
+                        aside,
+                        refusal.getMessage());
+    }
+
+    /** Returns what the reader is told. */
+    private StorageFailure abandonMove(String name, Storage here, StorageFailure refusal)
+            throws Problem, StorageFailure, IOException {
+        if (Files.exists(directory.hostsFile(name))) forgetHosts(name, here);
+        return new StorageFailure(
+                refusal.kind(),
+                "The hosts have refused the mail of the mailbox " + name + ", so it stays on this disk, with one copy.",
+                String.valueOf(refusal.getMessage()));
+    }
+
+    /** The token is kept under another name, since its holder may have no other copy. */
+    private void forgetHosts(String name, Storage here) throws Problem, StorageFailure, IOException {
         Move.abandon(here);
         Path token = directory.hostsFile(name);
         PrivateFiles.publish(token, refusedToken(name));

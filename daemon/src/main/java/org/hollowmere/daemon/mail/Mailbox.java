@@ -159,10 +159,13 @@ public final class Mailbox implements Destination.Listener {
                 stopReader(
                         unavailable != null ? unavailable : Objects.requireNonNullElseGet(lastTrouble, this::whySlow));
         });
-        acks.afterPending(() -> findLabelsFor(asker, limit, labels -> {
+        Runnable find = () -> findLabelsFor(asker, limit, labels -> {
             giveUp.cancel();
             found.accept(labels);
-        }));
+        });
+        // Between a device's calls acks wait, and the labels that they will free only count as ended meanwhile.
+        if (sleep.isOnline()) acks.afterPending(find);
+        else find.run();
     }
 
     /** The stream on which messages with this label arrived, if it is still open. */

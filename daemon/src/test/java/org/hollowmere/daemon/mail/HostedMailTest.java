@@ -521,6 +521,55 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void anAckThatIsSentAgainDoesNotNameAnotherRoutersStream() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        readAndRemove("1", 0);
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        store.lookAgain();
+
+        readAndRemove("1", 0);
+
+        reopen();
+        assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    @ExpectedToFail("Only the run that took an ack remembers which stream its label named")
+    void norAfterARestart() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        assertThat(texts()).hasSize(1);
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        for (int run = 0; run < 2; run++) {
+            store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+            reopen();
+        }
+        assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    void aBackupThatIsRefusedLeavesAMailboxWithItsHosts(@TempDir Path here) throws Exception {
+        var directory = new DataDirectory(here);
+        var files = new MailFiles(directory, QUOTA);
+        Token token = Token.issue(group.root, firstHosts, "tenant", quota);
+        try (var hosted = new MailStore(moveWith(files, token))) {
+            hosted.store(List.of(stored("a", 0, "hosted")), start, _ -> {});
+        }
+        revoke();
+        awaitSameRecords();
+        Mail.put(directory.mailFile("box"), stored("b", 0, "in the backup"));
+
+        try (var hosted = new MailStore(moveWith(files, token))) {
+            assertThat(Mail.texts(hosted)).containsExactly("hosted");
+        }
+        assertThat(files.plan("box", Placement.AS_BEFORE).token()).isNotNull();
+        assertThat(Mail.everythingIn(here)).contains("in the backup");
+    }
+
+    @Test
     void anAckSparesAnotherRoutersStreamWithTheSameLabel() throws Exception {
         MailStore.Pass pass = store.newPass();
         assertThat(store.readersLabels(9)).isEmpty();

@@ -222,12 +222,13 @@ class OldMailTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"length", "schema"})
+    @ValueSource(strings = {"length", "schema", "sector"})
     void salvageKeepsTheLettersOfAFileThatSqliteCannotRead(String damage) throws Exception {
         copy("179b17f6", data.root());
         if (damage.equals("length")) change("CREATE TABLE last (page); INSERT INTO last VALUES (zeroblob(200000))");
         try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             if (damage.equals("length")) channel.truncate(channel.size() - 4096);
+            else if (damage.equals("sector")) channel.write(ByteBuffer.allocate(512), 4096 - 512);
             else channel.write(ByteBuffer.allocate(4096));
         }
         var files = new MailFiles(data, Mail.QUOTA);

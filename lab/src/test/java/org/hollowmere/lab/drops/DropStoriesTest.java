@@ -225,15 +225,28 @@ class DropStoriesTest {
         tell(world -> {
             DropAddress drop = new Owner(world, world.token(QUOTA)).address();
             var sender = new Sender(world);
-            Runnable mend = world.cut(sender.machine, _ -> true);
             sender.networkTimeLag = 70_000;
             Sender.Sent sent = sender.send("s", drop);
-            world.sleep(2);
+            world.sleep(0.2);
             sender.networkTimeLag = 0;
-            mend.run();
 
             sender.awaitOutcomes();
             assertThat(sent.outcome).isEqualTo("stored");
+        });
+    }
+
+    @Test
+    void aMessageFailsOnWakingFromALongSuspendAlsoWithNoLine() throws Exception {
+        tell(world -> {
+            DropAddress drop = new Owner(world, world.token(QUOTA)).address();
+            var sender = new Sender(world);
+            var _ = world.cut(sender.machine, _ -> true);
+            Sender.Sent sent = sender.send("s", drop);
+            world.sleep(2);
+            sender.networkTimeLag = sender.jumpedMillis = 70_000;
+
+            world.sleep(2);
+            assertThat(sent.outcome).isEqualTo("not_delivered timeout");
         });
     }
 

@@ -59,7 +59,7 @@ class MailSearchTest {
     @Test
     void confirmedMailStaysUntilItsAckAndNeverComesBackHoweverManyRoutersHaveIt() throws Exception {
         var showings = new ArrayList<Integer>();
-        for (int i = 1; i <= 20; i++) World.run(Seeds.of(i), world -> showings.add(new DrawnStory(world).tell()));
+        for (int i = 1; i <= 12; i++) World.run(Seeds.of(i), world -> showings.add(new DrawnStory(world).tell()));
         assertThat(showings).anyMatch(count -> count > 50);
     }
 

@@ -142,13 +142,19 @@ final class Owner {
                 Proxy.newProxyInstance(Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), handler);
     }
 
+    private void onShown(StoredMessage message) {
+        pass.onShown(message);
+        read.add(new Read(world.now(), message));
+    }
+
     private void work() throws IOException {
         Futures.await(news, Duration.ofHours(1));
         try {
             store.setDropOpen(true);
+            var _ = store.readersLabels(1);
             isOpen = true;
             for (var shown = pass.readDrop(); !shown.isEmpty(); shown = pass.readDrop())
-                shown.forEach(it -> read.add(new Read(world.now(), it.message())));
+                shown.forEach(it -> onShown(it.message()));
             if (isSlowToErase) return;
             List<Read> batch = List.copyOf(toAcknowledge);
             var acks = new LinkedHashMap<String, Long>();

@@ -18,6 +18,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
@@ -55,6 +56,28 @@ final class Sender implements Reactor, Outbox.Listener {
         int accepted;
     }
 
+    private final class Clock implements NetworkTime {
+        @Override
+        public boolean isSynchronised() {
+            return networkTimeLag == 0;
+        }
+
+        @Override
+        public long now() {
+            return world.now() - networkTimeLag;
+        }
+
+        @Override
+        public long jumpedForwardMillis() {
+            return jumpedMillis;
+        }
+
+        @Override
+        public long suspendPresumedAt() {
+            return 0;
+        }
+    }
+
     final SimMachine machine;
     final List<Sent> sent = new ArrayList<>();
     final Budget memory = new Budget(32 << 20);
@@ -65,6 +88,9 @@ final class Sender implements Reactor, Outbox.Listener {
 
     /** So far its idea of the network's time is behind, as after a suspend. */
     long networkTimeLag;
+
+    /** So far its wall clock has run ahead of the monotonic one. */
+    long jumpedMillis;
 
     final Seed keys;
 
@@ -94,18 +120,7 @@ final class Sender implements Reactor, Outbox.Listener {
             callers++;
             return new Callers.Caller(world.join(process), () -> callers--);
         };
-        outbox = new Outbox(
-                new Outbox.Host(
-                        this,
-                        this::execute,
-                        () -> world.now() - networkTimeLag,
-                        () -> networkTimeLag == 0,
-                        world::now,
-                        Sleep.NEVER,
-                        opener,
-                        memory),
-                as,
-                this);
+        outbox = new Outbox(new Outbox.Host(this, this::execute, new Clock(), Sleep.NEVER, opener, memory), as, this);
         World.spawn(process, () -> {
             while (true) {
                 timers.advance(world.now() - suspendedMillis);

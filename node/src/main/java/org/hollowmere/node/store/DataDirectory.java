@@ -144,6 +144,11 @@ public record DataDirectory(Path root) {
         return List.copyOf(names);
     }
 
+    /** As {@link #markMailbox} has left it. */
+    public boolean isMarkedAsMailbox(String name) throws Problem {
+        return Files.exists(destinationKeyFile(name).resolveSibling(name + MAILBOX_MARK_SUFFIX));
+    }
+
     /** Notes beside the keys whether the name is a mailbox, so that the loss of its mail file can be noticed. */
     public void markMailbox(String name, boolean isMailbox) throws Problem, IOException {
         Path mark = destinationKeyFile(name).resolveSibling(name + MAILBOX_MARK_SUFFIX);

@@ -1,7 +1,9 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -17,11 +19,15 @@ import org.hollowmere.store.wire.Suite;
  */
 final class LabelOwners {
     private static final int MAX_LABELS = 32_768;
+    private static final int REMEMBERED_LABELS = 4096;
 
     private final Storage storage;
     private final long ownWriter;
     /** Empty for a label that several have. */
     private final Map<String, OptionalLong> writers = new HashMap<>();
+
+    /** The writer that each label named at its last ack, in this run. */
+    private Map<String, Long> acknowledged = Collections.synchronizedMap(new LinkedHashMap<>());
 
     /** It lists the notes, since every parcel with a reader's label has one. */
     LabelOwners(Storage storage, OwnRecords own) throws StorageFailure {
@@ -31,6 +37,28 @@ final class LabelOwners {
         storage.forEachPage(Section.NOTES, items -> {
             for (Item item : items) if (!hidden.contains(item.name().position())) add(Note.of(item));
         });
+    }
+
+    /** A reader may send its last ack again, so a label that has named one stream at this router never names another router's. */
+    void follow(LabelOwners before) {
+        acknowledged = before.acknowledged;
+        writers.replaceAll((label, writer) -> {
+            Long earlier = acknowledged.get(label);
+            return earlier == null || writer.isEmpty() || writer.getAsLong() == ownWriter
+                    ? writer
+                    : OptionalLong.of(earlier);
+        });
+    }
+
+    void onAck(String label) {
+        if (StreamLabels.isRouters(label)) return;
+        Map<String, Long> all = acknowledged;
+        synchronized (all) {
+            all.remove(label);
+            writerOf(label).ifPresent(writer -> all.put(label, writer));
+            if (all.size() > REMEMBERED_LABELS)
+                all.remove(all.keySet().iterator().next());
+        }
     }
 
     List<String> labels(int limit) {

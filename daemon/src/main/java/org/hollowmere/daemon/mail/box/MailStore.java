@@ -396,6 +396,7 @@ public final class MailStore implements AutoCloseable {
             for (var ack : acks.entrySet()) {
                 Labels readers = labelsFor(0); // They may be the last of a reader whose successor has come.
                 String stream = readers.owners.streamNamed(ack.getKey());
+                readers.owners.onAck(ack.getKey());
                 streams.merge(stream, ack.getValue(), Math::max);
                 if (!readers.shown.reaches(ack.getKey(), ack.getValue())) shownElsewhere.add(stream);
             }
@@ -517,8 +518,10 @@ public final class MailStore implements AutoCloseable {
         if (known != null && known.pass >= pass) return known;
         try (var _ = loading.take()) {
             known = labels;
-            if (known == null || known.pass < pass)
-                known = new Labels(pass, new LabelOwners(storage, own), new StreamMarks());
+            if (known != null && known.pass >= pass) return known;
+            var owners = new LabelOwners(storage, own);
+            if (known != null) owners.follow(known.owners);
+            known = new Labels(pass, owners, new StreamMarks());
             labels = known;
             return known;
         }

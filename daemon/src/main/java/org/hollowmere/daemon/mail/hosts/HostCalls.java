@@ -344,7 +344,7 @@ final class HostCalls implements AutoCloseable {
         return new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, limit);
     }
 
-    private static StorageFailure failure(Refusal.Reason reason) {
+    static StorageFailure failure(Refusal.Reason reason) {
         String tell =
                 "Nothing that was confirmed is lost. Tell their operator, who can run `hollowmere mail-hosts status`.";
         return switch (reason) {

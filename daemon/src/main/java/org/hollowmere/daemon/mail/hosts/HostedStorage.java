@@ -83,6 +83,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     @Override
     public void requireRoomFor(long parcels, long bytes) throws StorageFailure {
         long charge = bytes + parcels * (MailFormat.SEALING_BYTES + MailFormat.HEADER_BYTES + MailFormat.ROW_BYTES);
+        if (charge > quotaBytes) throw HostCalls.failure(Refusal.Reason.QUOTA);
         var name = new Name(
                 Section.MOVED, new Position(1, Platform.current().random().nextLong(), 1));
         put(List.of(sealer.seal(new Item(name, charge, new byte[0]))));

@@ -14,6 +14,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.drop.DropAddress;
@@ -47,9 +48,9 @@ public final class DropStream implements Stream {
         final long first = nextSeq;
         final List<Message> messages = new ArrayList<>();
         final long acceptedAt = outbox.host.loop().now();
-        final long acceptedAtByNetwork = outbox.host.networkTime().getAsLong();
-        final long acceptedAtByWall = outbox.host.wallClock().getAsLong();
-        final boolean wasTimeCertain = outbox.host.isTimeCertain().getAsBoolean();
+        final long acceptedAtByNetwork = outbox.host.clock().now();
+        final long jumpedBefore = outbox.host.clock().jumpedForwardMillis();
+        final boolean wasTimeCertain = outbox.host.clock().isSynchronised();
         int size;
         /** It takes no more messages. */
         boolean isSealed;
@@ -70,10 +71,14 @@ public final class DropStream implements Stream {
         }
 
         long millisLeft() {
-            long age = outbox.host.networkTime().getAsLong() - acceptedAtByNetwork;
-            // The network's time may since have caught up with a suspend that had ended before.
-            if (!wasTimeCertain) age = Math.min(age, outbox.host.wallClock().getAsLong() - acceptedAtByWall);
-            return GIVE_UP_MILLIS - Math.max(outbox.host.loop().now() - acceptedAt, age);
+            NetworkTime clock = outbox.host.clock();
+            long now = outbox.host.loop().now();
+            long byNetwork = clock.now() - acceptedAtByNetwork;
+            long withJumps = now - acceptedAt + clock.jumpedForwardMillis() - jumpedBefore;
+            // Unless it was certain, the network's time may since have caught up with a suspend that had ended before.
+            long age = wasTimeCertain ? byNetwork : Math.min(byNetwork, withJumps);
+            if (!clock.isSynchronised()) age = now >= clock.suspendPresumedAt() ? withJumps : 0;
+            return GIVE_UP_MILLIS - Math.max(now - acceptedAt, age);
         }
     }
 
@@ -229,7 +234,7 @@ public final class DropStream implements Stream {
     private boolean hasIdledByNetworkTime() {
         return unsettled.isEmpty()
                 && lastSent.isPresent()
-                && outbox.host.networkTime().getAsLong() - 1000 * lastSent.get().began() >= LONGEST_IDLE_MILLIS;
+                && outbox.host.clock().now() - 1000 * lastSent.get().began() >= LONGEST_IDLE_MILLIS;
     }
 
     private @Nullable Reason whyEnd() {

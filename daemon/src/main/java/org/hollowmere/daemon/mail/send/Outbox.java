@@ -9,14 +9,13 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.daemon.mail.drop.DropKey;
@@ -45,24 +44,9 @@ public final class Outbox implements Sleep.Listener {
      * @param thread the router's
      */
     public record Host(
-            Reactor loop,
-            Executor thread,
-            LongSupplier networkTime,
-            BooleanSupplier isTimeCertain,
-            LongSupplier wallClock,
-            Sleep sleep,
-            Callers.Opener callers,
-            Budget memory) {
+            Reactor loop, Executor thread, NetworkTime clock, Sleep sleep, Callers.Opener callers, Budget memory) {
         public static Host of(RouterLoop loop, Budget memory) {
-            return new Host(
-                    loop,
-                    loop,
-                    loop.router()::networkTime,
-                    () -> loop.router().clock().isSynchronised(),
-                    loop::wallClock,
-                    loop.router().sleep(),
-                    new Throwaways(loop),
-                    memory);
+            return new Host(loop, loop, loop.router().clock(), loop.router().sleep(), new Throwaways(loop), memory);
         }
     }
 

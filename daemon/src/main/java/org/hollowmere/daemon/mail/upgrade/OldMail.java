@@ -84,7 +84,10 @@ public final class OldMail {
     private static boolean isOld(Connection database, Path file, boolean hasLog) throws SQLException, StorageFailure {
         var old = new OldMail(database, file);
         try {
-            if (!old.hasTable("letters")) return false;
+            // The version tells if the schema is damaged.
+            long version = old.number("PRAGMA user_version") & ~UNCONFIRMED_BATCH;
+            if (!old.hasTable("letters") && (version < 1 || version > LAST_VERSION || old.hasTable("records")))
+                return false;
         } catch (SQLException e) {
             if (hasLog || !isDamage(e)) throw e;
             return false;

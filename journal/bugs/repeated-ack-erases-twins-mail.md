@@ -1,0 +1,16 @@
+# An ack that is sent again after a restart can erase another router's stream with the same label
+
+    Findings: new
+    Status: open
+    Test: HostedMailTest.norAfterARestart
+    Found by: a model testing the fixes to stored mail, at ea8e2c4c
+
+Readers at two routers have each used the label 1. One acknowledges its answer, hears no reply, connects again and repeats the ack. Its own stream is gone, so the label now names the other's, whose `stored` answer is erased unseen.
+
+**Fixed while the router runs.** A run remembers the writer that each of its last 4,096 labels named, and shows another router's stream under a label of its own: `anAckThatIsSentAgainDoesNotNameAnotherRoutersStream`. **It is open** if the ack is repeated after a restart, or at a third router.
+
+| option | why not yet |
+| --- | --- |
+| Refuse an ack of a reader's label until this connection has been shown it | An ack after a restart is documented to need no second showing. And with credit, the other's answer is shown first, and looks like one's own |
+| Keep the label's note after its parcel is erased | `open` waits for all notes, and would read two days of them |
+| With each such ack, write the label's digest, the writer and the time among the keys. A stream that was stored before another's ack of its label gets a label of the router's | The likeliest cure. It adds a write to each ack of an answer, and misses a stream that is stored between the ack and its repetition |
