@@ -27,7 +27,7 @@ None of these was built.
 
 ## What the search found
 
-On bac96f4a's code, `MailSearchTest` finds mail shown after its ack, twice, out of order, without `again` and under another reader's label. SEARCHRESULT
+On bac96f4a's code, `MailSearchTest` finds mail shown after its ack, twice, out of order, without `again` and under another reader's label.
 
 **Wrong guesses.** That a copy which a pass had chosen was one that its reader had seen: with little credit it had only been fetched, and an ack from another connection lost it (seed 112).
 That any copy which a run has confirmed can stand for later ones: a repeat then prolonged its key, and swallowed a message of the ninth day.

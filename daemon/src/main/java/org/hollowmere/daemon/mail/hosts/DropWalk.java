@@ -177,8 +177,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
             boolean isNext = untaken.isEmpty() && NOWHERE.equals(scanFrom.get());
             boolean isFresh = isNew(news.position) && age(news.position, now) < FRESH_MILLIS;
             Candidate letter = isNext && isFresh && news.entry != null ? open(news.entry) : null;
-            if (letter != null && letter.opened != null && follows(letter, sink))
-                take(letter, false, now, sink, toWrite);
+            if (letter != null && letter.opened != null && follows(letter, sink)) take(letter, false, sink, toWrite);
             else untaken.add(news.position);
         }
         all.forEach(_ -> pushed.remove());
@@ -225,8 +224,8 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
             if (own == Fate.UNSURE) firstWaiting = earlier(firstWaiting, letter.position);
             if (own != Fate.HELD) continue;
             switch (judge(letter, fates, now, sink)) {
-                case TAKE -> take(letter, false, now, sink, toWrite);
-                case TAKE_AFTER_GAP -> take(letter, true, now, sink, toWrite);
+                case TAKE -> take(letter, false, sink, toWrite);
+                case TAKE_AFTER_GAP -> take(letter, true, sink, toWrite);
                 case DISCARD -> {
                     fates.put(letter.position, Fate.DISCARDED);
                     toWrite.add(secrets.erasure(letter.position, false));
@@ -287,7 +286,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         if (ended.lacksLetter || firstWaiting.equals(NOWHERE)) drop.setLacksLetter(ended.lacksLetter);
     }
 
-    private void take(Candidate candidate, boolean followsGap, long now, Drop.Sink sink, List<Entry> toWrite)
+    private void take(Candidate candidate, boolean followsGap, Drop.Sink sink, List<Entry> toWrite)
             throws StorageFailure {
         Letter.Opened opened = Objects.requireNonNull(candidate.opened);
         Letter letter = opened.letter();

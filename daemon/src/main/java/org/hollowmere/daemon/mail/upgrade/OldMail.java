@@ -83,13 +83,13 @@ public final class OldMail {
     /** If not even that can be read, opening it as the store's says why. Only an old one has a log. */
     private static boolean isOld(Connection database, Path file, boolean hasLog) throws SQLException, StorageFailure {
         var old = new OldMail(database, file);
+        boolean hasOldVersion = false;
         try {
-            // The version tells if the schema is damaged.
             long version = old.number("PRAGMA user_version") & ~UNCONFIRMED_BATCH;
-            if (!old.hasTable("letters") && (version < 1 || version > LAST_VERSION || old.hasTable("records")))
-                return false;
+            hasOldVersion = version >= 1 && version <= LAST_VERSION;
+            if (!old.hasTable("letters") && (!hasOldVersion || old.hasTable("records"))) return false;
         } catch (SQLException e) {
-            if (hasLog || !isDamage(e)) throw e;
+            if (hasLog || hasOldVersion || !isDamage(e)) throw e;
             return false;
         }
         old.check();
