@@ -31,8 +31,8 @@ record Post(
         byte[] data) {
     static final int MAX_TEXT_BYTES = 60_000;
     static final int MAX_FILE_BYTES = 25 << 20;
-    /** One crosses a line of 64 kbit/s in time, and two fill a letter. */
-    static final int PART_BYTES = 60 << 10;
+    /** One crosses a slow line in time, and four fill a letter. */
+    static final int PART_BYTES = 30 << 10;
 
     static final int MAX_SEEN = 8;
     static final long NO_NUMBER = 0;

@@ -26,9 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Sender {
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(2);
     private static final int MAX_DOUBLINGS = 8;
-    /** The router takes no more for one drop. */
-    private static final int STREAM_BYTES = 1 << 20;
-
+    /** Such a post does not wait for other people's files. */
     private static final int SHORT_POST_BYTES = 4 << 10;
     /** The hosts have answered, so the line is not at fault. */
     private static final Set<String> REFUSALS_BY_HOSTS = Set.of("not_found", "peer_full");
@@ -63,12 +61,12 @@ final class Sender {
     private static final class Stream {
         final String label = Post.newId();
         final long person;
+        final SendWindow window = SendWindow.ofRecipient();
         final Queue<Sent> unconfirmed = new ArrayDeque<>();
 
         @Nullable
         Sent last;
 
-        int bytes;
         long lastTurn;
 
         Stream(long person) {
@@ -88,7 +86,7 @@ final class Sender {
     private final Map<Long, Failure> failures = new HashMap<>();
 
     private final Set<Long> paused = new HashSet<>();
-    private final SendWindow window = new SendWindow();
+    private final SendWindow line = SendWindow.ofLine();
     private long turns;
 
     Sender(ChatFile file, Router router, Scheduler loop, Listener listener) {
@@ -100,7 +98,7 @@ final class Sender {
 
     /** Whoever has least on its way goes first, so hosts that do not answer cannot take the whole window. */
     void sendWaiting() throws IOException {
-        var ready = new PriorityQueue<>(Comparator.<Stream>comparingInt(it -> it.bytes)
+        var ready = new PriorityQueue<>(Comparator.<Stream>comparingInt(it -> it.window.inFlight())
                 .thenComparingLong(it -> it.lastTurn)
                 .thenComparingLong(it -> it.person));
         for (long person : file.outbox.waitingPeople()) {
@@ -110,7 +108,7 @@ final class Sender {
             ready.add(stream);
         }
         for (Stream stream = ready.poll(); stream != null; stream = ready.poll()) {
-            if (stream.bytes < STREAM_BYTES && sendNext(stream)) ready.add(stream);
+            if (sendNext(stream)) ready.add(stream);
         }
     }
 
@@ -138,9 +136,10 @@ final class Sender {
         Stream stream = byLabel.get(label);
         if (stream == null) return;
         Sent sent = stream.unconfirmed.remove();
-        stream.bytes -= sent.bytes;
         Instant now = file.outbox.clock().instant();
-        window.onStored(sent.bytes, Duration.between(sent.accepted.getNow(now), now));
+        Duration took = Duration.between(sent.accepted.getNow(now), now);
+        stream.window.onStored(sent.bytes, took);
+        line.onStored(sent.bytes, took);
         failures.remove(stream.person);
         file.outbox.markStored(sent.message, stream.person, sent.part, until);
         if (sent.part + 1 == sent.message.parts() && file.outbox.isStoredForAll(sent.message))
@@ -152,9 +151,11 @@ final class Sender {
         if (stream == null) return;
         byPerson.remove(stream.person);
         // When the same hosts fail again, and others' receipts have opened the window since, it is not the line.
-        window.onFailed(
-                stream.bytes,
-                stream.bytes > 0 && !failures.containsKey(stream.person) && !REFUSALS_BY_HOSTS.contains(why));
+        line.onFailed(
+                stream.window.inFlight(),
+                stream.window.inFlight() > 0
+                        && !failures.containsKey(stream.person)
+                        && !REFUSALS_BY_HOSTS.contains(why));
         if (stream.unconfirmed.isEmpty()
                 || file.outbox.firstWaiting(stream.person, 0).isEmpty()) return;
 
@@ -190,8 +191,10 @@ final class Sender {
                         file.history.part(message, part))
                 .toBytes();
         int bytes = data.length + Client.BYTES_PER_MESSAGE;
-        boolean mayPass = stream.bytes == 0 && bytes <= SHORT_POST_BYTES && window.canBeExceededBy(bytes);
-        if (!mayPass && !window.hasRoomFor(bytes)) return false;
+        boolean mayPass = stream.window.inFlight() == 0
+                && bytes <= SHORT_POST_BYTES
+                && line.inFlight() + bytes <= Client.MAX_UNANSWERED_BYTES;
+        if (!mayPass && !(stream.window.hasRoomFor(bytes) && line.hasRoomFor(bytes))) return false;
 
         String drop = Objects.requireNonNull(person.card()).drop();
         CompletableFuture<Instant> accepted = router.send(stream.label, drop, data, message.post() + "/" + part)
@@ -207,8 +210,8 @@ final class Sender {
         stream.last = sent;
         stream.lastTurn = ++turns;
         stream.unconfirmed.add(sent);
-        stream.bytes += bytes;
-        window.onSent(bytes);
+        stream.window.onSent(bytes);
+        line.onSent(bytes);
         return true;
     }
 }

@@ -247,7 +247,13 @@ final class ChatStory implements Closeable {
 
     private void deliverAll() throws Exception {
         log.add("the faults end");
-        for (User user : users) user.chat().restart();
+        for (User user : users) {
+            for (SimulatedChat machine : user.machines) machine.restart();
+            // What was written on the other machine, such as a leaving, is sent only when that runs.
+            for (SimulatedChat idle : user.machines.subList(1, user.machines.size())) {
+                while (!idle.accepted.isEmpty()) idle.settle(idle.accepted.getFirst(), true, true);
+            }
+        }
         while (users.stream()
                 .anyMatch(it ->
                         !it.chat().accepted.isEmpty() || !it.chat().unfetched().isEmpty())) {
