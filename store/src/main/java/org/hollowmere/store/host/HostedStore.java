@@ -3,7 +3,6 @@ package org.hollowmere.store.host;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -11,6 +10,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.rpc.RpcTransport;
@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a {@link StoreHost} on a router. */
 public final class HostedStore {
+    private static final int MAX_KEY_FILE = 1 << 20;
+
     private HostedStore() {}
 
     @FunctionalInterface
@@ -42,7 +44,7 @@ public final class HostedStore {
     public static SeatKey readKey(Path file, String purpose, KeyParser parser) throws Problem {
         String hint = "Copy it again from the group's folder, and let only the router's user read it.";
         try {
-            SeatKey key = parser.parse(Files.readString(file, ISO_8859_1));
+            SeatKey key = parser.parse(new String(SmallFiles.read(file, MAX_KEY_FILE), ISO_8859_1));
             if (key.purpose().equals(purpose)) return key;
             throw new Problem(
                     file + " is the key of a " + key.purpose() + " host, not of a " + purpose + " host.",
