@@ -117,15 +117,7 @@ final class SlotsTest {
     void norDoThoseThatItOwesOnlyReceipts() throws Refused {
         serve(0, 1);
         List<Stream> streams = confirm(16);
-        app(0).acknowledges = false;
-        int arrived = app(0).received.size();
-        for (Stream stream : streams) {
-            if (stream.slot().number() != 0 || !stream.hasRoomFor(Message.MAX_DATA)) continue;
-            stream.send(next(Message.MAX_DATA));
-            int expected = ++arrived;
-            network.runUntil(() -> app(0).received.size() == expected);
-        }
-        network.run(1_000);
+        fillMemoryAtSlowApplication(streams);
         cutOff(0);
         network.run(6_000);
 
@@ -133,6 +125,18 @@ final class SlotsTest {
         sender.sendWhenThereIsRoom(sender.connect(app(1)), next().data());
         network.runUntil(() -> sender.deliveredAt.size() > streams.size());
         assertThat(network.now() - start).isLessThan(CONFIRMED_WITHIN_MILLIS);
+    }
+
+    @Test
+    void butThoseOutliveAShortOutageOfTheirSlot() throws Refused {
+        serve(0, 1);
+        fillMemoryAtSlowApplication(confirm(16));
+        cutOff(0);
+        network.run(4_000);
+        network.cutOff.clear();
+        network.run(10_000);
+
+        assertThat(sender.failures).isEmpty();
     }
 
     @Test
@@ -375,6 +379,18 @@ final class SlotsTest {
 
     private Message next() {
         return new Message(Bytes.of(sent++));
+    }
+
+    private void fillMemoryAtSlowApplication(List<Stream> streams) throws Refused {
+        app(0).acknowledges = false;
+        int arrived = app(0).received.size();
+        for (Stream stream : streams) {
+            if (stream.slot().number() != 0 || !stream.hasRoomFor(Message.MAX_DATA)) continue;
+            stream.send(next(Message.MAX_DATA));
+            int expected = ++arrived;
+            network.runUntil(() -> app(0).received.size() == expected);
+        }
+        network.run(1_000);
     }
 
     private Message next(int size) {

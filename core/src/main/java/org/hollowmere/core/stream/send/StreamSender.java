@@ -55,6 +55,9 @@ public final class StreamSender implements Sender {
     /** A transfer that has given way spreads what is left over the last so much of its time. */
     private static final long CATCH_UP_MILLIS = 20_000;
 
+    /** A peer that owes only receipts is probed every 3 s, and may then pause for 4 more. */
+    private static final long RECEIPTS_GRACE_MILLIS = 7_000;
+
     /** The 45 s of promise 4, and time to make up for a miss. */
     private static final long JUST_STARTED_MILLIS = 60_000;
 
@@ -355,7 +358,9 @@ public final class StreamSender implements Sender {
     /** How long the peer has owed an answer. Messages that have arrived wait for its application, so then only probes count. */
     public long awaitedMillis() {
         long inTransit = sendBuffer.longestInTransitMillis();
-        return inTransit == 0 && lossDetector.timeouts() > 1 ? probeTimer.silentMillis() : inTransit;
+        return inTransit == 0 && lossDetector.timeouts() > 1
+                ? Math.max(0, probeTimer.silentMillis() - RECEIPTS_GRACE_MILLIS)
+                : inTransit;
     }
 
     /** Whether its only message has presumably arrived, and the peer's next will say so. */
