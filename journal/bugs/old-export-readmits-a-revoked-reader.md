@@ -11,6 +11,8 @@
 
 **Fix.** Private names with the same keys share one list. Reading merges their files, in which revocations win, and a change writes all of them.
 
+**A second reader broke that twice**, in folders whose two lists already differed. Deleting a name took its revocations along, and `--new-list` began with the other name's old readers. A list is now copied to the other names before it is deleted, and a new one revokes all of theirs.
+
 **What lost.** Refusing the import would have left folders that have both names already, and ended renaming by export and import.
 
 **Cost.** Reading a list reads the keys of the folder's other private sites. A damaged list shuts the site under all its names.

@@ -229,6 +229,7 @@ public record DataDirectory(Path root) {
                     name + " is a mailbox, which needs its keys.",
                     "Delete the mailbox first, with the application socket's `delete_mailbox`.");
         }
+        readers(name).copyToOtherNames();
         try {
             if (!isMailbox) markMailbox(name, false);
             var _ = erase(hostsFile(name)); // Other keys cannot open the mail that its hosts have.

@@ -55,7 +55,7 @@ public record ReaderFile(DataDirectory directory, String name) {
         refuseMailbox();
         Seed keys = directory.siteKeys(name);
         ReaderList list = change(() -> {
-            ReaderList old = mayBeLost ? readIfPresent() : read().orElse(ReaderList.EMPTY);
+            ReaderList old = mayBeLost && Files.notExists(path()) ? newList() : read().orElse(ReaderList.EMPTY);
             return old.named(reader).isEmpty()
                     ? old.with(new Readers.Invited(reader, Seed.generate(new SecureRandom())))
                     : old;
@@ -75,6 +75,11 @@ public record ReaderFile(DataDirectory directory, String name) {
 
     void merge(ReaderList imported) throws Problem {
         var _ = change(() -> readIfPresent().merge(imported));
+    }
+
+    /** Before this name is deleted, since it may be the only one that knows of a revocation. */
+    void copyToOtherNames() throws Problem {
+        if (Files.exists(path()) && !otherNames().isEmpty()) merge(ReaderList.EMPTY);
     }
 
     boolean isPrivate() throws Problem {
@@ -119,6 +124,13 @@ public record ReaderFile(DataDirectory directory, String name) {
                     && directory.savedKeys(other).equals(keys)) others.add(directory.readers(other));
         }
         return others;
+    }
+
+    /** Other names' lists may be old, so all their invitations end too. */
+    private ReaderList newList() throws Problem {
+        ReaderList list = withOtherNames(ReaderList.EMPTY);
+        for (String reader : list.names()) list = list.without(reader);
+        return list;
     }
 
     private ReaderList readIfPresent() throws Problem {

@@ -21,6 +21,8 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.problem.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReaderFileTest {
     private final Crypto crypto = new SodiumCrypto();
@@ -81,6 +83,26 @@ class ReaderFileTest {
         assertThat(readersAt(east)).isEmpty();
         var _ = east.deleteKeys("copy");
         assertThat(readersAt(east)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesAnotherNamesOldListWhenThisOneIsDeletedOrLost(boolean deleted) throws Exception {
+        file.invite("ada", false, crypto);
+        east.importKeys("copy", east.exportKeys("site"));
+        byte[] old = Files.readAllBytes(file.path());
+        file.revoke("ada");
+        file.invite("ben", false, crypto);
+        Files.write(east.readers("copy").path(), old);
+
+        if (deleted) {
+            var _ = east.deleteKeys("site");
+        } else {
+            Files.delete(file.path());
+            file.invite("ben", true, crypto);
+        }
+
+        assertThat(east.readers("copy").read().orElseThrow().names()).containsExactly("ben");
     }
 
     @Test
