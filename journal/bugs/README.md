@@ -7,17 +7,22 @@ Written by `scripts/journal-index`.
 - [A drop's large backlog is read at only about 60 messages a second](backlog-is-read-slowly.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
+- [Text behind a picture leaves without a question](covered-text-is-not-found.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
-- [A desk is warned of a loss that did not happen](false-loss-dated-in-the-future.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
+- [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
+- [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
 - [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
+- [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)
+- [An ack that is sent again after a restart can erase another router's stream with the same label](repeated-ack-erases-twins-mail.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
+- [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
@@ -31,12 +36,12 @@ Written by `scripts/journal-index`.
 - [Promise 4 cannot be kept with under three relays, or with no live address](no-route-at-all.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
+- [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 
 ## Not a bug
 
 - [A source who deletes a reply erases it for colleagues who have not fetched it](deleted-reply-lost-to-colleagues.md)
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
-- [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 
 ## Fixed
@@ -44,9 +49,13 @@ Written by `scripts/journal-index`.
 - [`publish --abandon` dropped a healthy host before its mail was copied](abandon-drops-live-host.md)
 - [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](abandon-drops-two-live-hosts.md)
 - [Uploads that a browser had left shut the SOCKS proxy for hours](abandoned-uploads-fill-the-proxy.md)
+- [After an accepted loss, a revoked token worked again](accept-loss-forgets-revocation.md)
 - [A stranger could make a relay drop, delay or ignore what it had accepted](accepted-cells-dropped.md)
+- [An ack of mail that another router had shown was answered, and erased nothing](ack-at-other-router-is-ignored.md)
 - [An ack erased a repeat whose original had not been pinned](ack-erases-an-unpinned-repeat.md)
 - [One peer could fill the heap with records of ACKs](ack-records-fill-the-heap.md)
+- [The key of an acknowledged message was forgotten while its letter had others left](acked-key-forgotten-after-restart.md)
+- [Mail that was acknowledged at another router was shown from the cache](acked-mail-shown-from-cache.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
 - [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
 - [`adopt` said nothing when it kept a removed host, or left out an added one](adopt-drops-hosts.md)
@@ -57,6 +66,7 @@ Written by `scripts/journal-index`.
 - [After `adopt`, `remove-host 5` removed host 6](adopt-renumbers-hosts.md)
 - [`adopt` dropped the changes of a spare that was 128 changes behind](adopt-takes-new-changes-for-forgotten.md)
 - [`adopt` could sign a retention that neither folder had](adopt-wrong-retention.md)
+- [A second router showed a message without `again`](again-is-missing-at-second-router.md)
 - [A `.b32.i2p` name was not found while its owner was online](alias-denied.md)
 - [A cleaned animation kept what had been erased from it](animation-keeps-erased-pixels.md)
 - [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
@@ -79,9 +89,11 @@ Written by `scripts/journal-index`.
 - [A long bridge file lost its proxy without a word](bridge-file-cut-short.md)
 - [One address could hold all of a bridge's sessions](bridge-quota-escaped-by-moving.md)
 - [TLS tickets linked a device's calls to its bridge](bridge-tls-tickets-link-calls.md)
+- [A tab that crashed left its address on the disk](browse-leaves-visits-on-disk.md)
 - [The guide's browser command let a site go round the proxy](browser-went-round-the-proxy.md)
 - [One address could stop all cells on a link of its choice](builds-starve-a-link.md)
 - [The packages' Java lacked the old encodings of Arabic, Hebrew, Thai and Vietnamese](bundles-lack-old-encodings.md)
+- [A burst of connections to one name was told that the router was not ready](burst-to-a-name-is-not-ready.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
 - [After Cancel, a tip that had arrived was called unsent](cancelled-tip-called-unsent.md)
@@ -94,6 +106,7 @@ Written by `scripts/journal-index`.
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
 - [The chat gave words to people for whom they were not meant](chat-sends-to-the-wrong-people.md)
+- [Two texts changed places in a history](chat-texts-change-places.md)
 - [The checker dated a pause from before the router had stopped](checker-dates-a-pause-early.md)
 - [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
 - [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
@@ -109,6 +122,7 @@ Written by `scripts/journal-index`.
 - [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
 - [Turning the optimising compiler on could hand the JVM a dead reference](compiler-gets-a-dead-reference.md)
 - [The console showed four times the line](console-overstates-the-line.md)
+- [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
 - [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
 - [Four small faults of the daemon](daemon-small-things.md)
 - [A host with one damaged bit said that it had caught up, and the good copy was then removed](damaged-host-caught-up.md)
@@ -125,10 +139,15 @@ Written by `scripts/journal-index`.
 - [Datagrams did not arrive in order](datagram-order.md)
 - [Datagrams did not reach a restarted destination for 52 s](datagrams-miss-a-restarted-peer.md)
 - [A renewal under a date far ahead hid stored mail from its source](date-ahead-forgets-retention.md)
+- [A bridge that passed nothing on kept a router from a good one](dead-bridge-outruns-the-good-one.md)
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
+- [A dead slot that owed only receipts kept a sender from the live one](dead-slot-blocks-the-live-one.md)
+- [Deleting a mailbox at one router left its drop shut at another](delete-at-old-router-shuts-drop.md)
+- [A deleted clause kept its number](deleted-clause-shifts-numbers.md)
+- [A deleted footnote arrived in a cleaned document](deleted-footnote-arrives.md)
 - [A source who deleted replies had a new tip shown before an older reply](deleted-replies-disorder-tips.md)
 - [Deleting a reply made an older tip look like the last word](deleted-reply-hides-an-answer.md)
 - [A reply that the source had deleted left no gap on a colleague's desk](deleted-reply-leaves-no-gap.md)
@@ -150,6 +169,9 @@ Written by `scripts/journal-index`.
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
 - [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
+- [A resend to a drop was called safe for 30 days, and keys lasted eight](drop-keys-end-before-their-letters.md)
+- [A message to a drop had its outcome 49 s after its machine woke](drop-outcome-late-after-a-suspend.md)
+- [A message to a drop was charged with a suspend that had ended](drop-send-fails-after-a-suspend.md)
 - [Anybody with a drop's address could ask when its owner was online](drop-shows-when-its-owner-is-online.md)
 - [Changes that `adopt` had dropped could take effect at any later time](dropped-roster-returns.md)
 - [Two routers with the same keys could forget each other](duplicate-keys-tie.md)
@@ -160,6 +182,7 @@ Written by `scripts/journal-index`.
 - [A network time in 1970 put a floodfill into an endless loop](early-time-loop.md)
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
 - [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
+- [An empty list in the configuration file kept the router from starting](empty-list-stops-the-router.md)
 - [A mailbox that started empty in place of a lost file did not tell its reader](empty-mailbox-tells-nobody.md)
 - [An upload through SOCKS or SAM was reset as it ended](end-of-upload-refused.md)
 - [An ended stream answered ahead of all others](ended-stream-flood.md)
@@ -168,7 +191,10 @@ Written by `scripts/journal-index`.
 - [Enter on a checkbox erased a reply, or sent an unfinished message](enter-presses-first-button.md)
 - [The epoch missed losses, invented others, and obeyed one host](epoch.md)
 - [A second, equal message was said to be sent, and never was](equal-tip-never-sent.md)
+- [An erased message was written to the disk again](erased-message-comes-back.md)
+- [A newcomer's deletion under an expired roster was never carried out](erasure-under-expired-roster-is-dropped.md)
 - [Events came before the reply to `open`](events-before-open.md)
+- [Files that were kept past their date were said to be erased, and were not](expired-files-outlive-their-deletion.md)
 - [A key that could not be deleted made a mailbox confirm a new message and drop it](expired-key-swallows-mail.md)
 - [`publish` blamed the steps of a move for a roster that had expired](expired-roster-blamed-on-its-steps.md)
 - [An erased tip came back under one wrong clock](expired-tip-comes-back.md)
@@ -178,12 +204,14 @@ Written by `scripts/journal-index`.
 - [Without hard links, one failed sync left a replaced database in free blocks](failed-mark-leaves-old-database.md)
 - [After a salvage had failed, a desk erased an intact letter, and a host wrote on or stayed closed](failed-salvage-spreads-damage.md)
 - [A failed Save marked letters as read](failed-save-marks-read.md)
+- [A script was told "nothing was sent", and its text went later](failed-script-sends-later.md)
 - [A deletion was called erased though its scrub had failed](failed-scrub-called-erased.md)
 - [A router whose start had failed could go on writing, without its lock](failed-start-goes-on-writing.md)
 - [A tip with files and one receipt was shown twice after another upload had failed](failed-upload-doubles-a-tip.md)
 - [Sources were told untrue things about what the hosts had](false-absence.md)
 - [One floodfill could silence the alarm for stolen keys](false-claim-hides-a-thief.md)
 - [A letter after a long suspend was shown with a gap that was none](false-gap-after-a-suspend.md)
+- [A desk is warned of a loss that did not happen](false-loss-dated-in-the-future.md)
 - [`not_found` for an address that was online](false-not-found.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [A page said "Sent" for a message that was not sent, and lost a reply's text](false-sent.md)
@@ -194,6 +222,10 @@ Written by `scripts/journal-index`.
 - [Duplicated hosts confirmed the removal of a journalist, who could then read new tips](fenced-host-confirms-a-removal.md)
 - [A popular address can have too few cache nodes](few-cache-nodes.md)
 - [With half of a network up but under six relays, a restarted destination was never reached](few-relays.md)
+- [Fields of a cleaned document arrived empty](fields-arrive-empty.md)
+- [A file was split between two machines, and whole on neither](file-is-lost-between-two-machines.md)
+- [A file's name froze the chat](file-name-freezes-the-chat.md)
+- [A file never left a slow line, and held up every later text](file-never-leaves-a-slow-line.md)
 - [A crowd of clients that started with a new network filled its few guards, and kept them](first-clients-fill-their-guards.md)
 - [A first message was delivered twice if the receiver's time went back and the sender's did not](first-message-twice.md)
 - [Some of a router's destinations got eight tunnels, and others none](first-tunnels-lost-priority.md)
@@ -214,10 +246,12 @@ Written by `scripts/journal-index`.
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
 - [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
+- [One host that was full or down kept a deleted thread's files on all three](full-host-never-frees-deleted-files.md)
 - [A full host vouched for mail that it had no room for](full-host-takes-over.md)
 - [Hosts that could not write could not be read](full-hosts-unread.md)
 - [A peer list that was dated in the future never expired](future-peer-list.md)
 - [Fuzzing started from one input of each corpus](fuzzing-started-from-one-input.md)
+- [A gap was not told if only a repeat followed it](gap-is-lost-behind-a-repeat.md)
 - [Garbage filled the larger heap](garbage-fills-heap.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
 - [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
@@ -233,6 +267,8 @@ Written by `scripts/journal-index`.
 - [An application that died under back-pressure kept its name](hang-up-under-back-pressure.md)
 - [A source is told that nothing is stored while the hosts keep their tip](held-tip-called-gone.md)
 - [Refusals and junk drove a router to new guards](herding-to-new-guards.md)
+- [Three seconds without a line failed uploads to healthy slots](hiccup-fails-uploads-to-slots.md)
+- [Hidden content and unknown files left after a note, or none](hidden-content-leaves-unasked.md)
 - [Slow messages kept long ones out](hoarded-receive-memory.md)
 - [Among a dozen relays, a holder of backups was also a far end](holder-as-far-end-among-few.md)
 - [The holders of a router's backups were the far ends of its tunnels](holder-as-far-end.md)
@@ -246,6 +282,7 @@ Written by `scripts/journal-index`.
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
 - [A huge file in place of a key, a roster or a configuration exhausted the memory](huge-file-exhausts-memory.md)
+- [Quiet SAM streams used up the buffers of all](idle-sam-streams-stay-charged.md)
 - [Idle streams kept newcomers out, and filled the heap](idle-streams.md)
 - [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
@@ -282,6 +319,7 @@ Written by `scripts/journal-index`.
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
 - [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
+- [Someone who had left a group went on getting its messages](leaver-stays-in-the-group.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
@@ -335,16 +373,23 @@ Written by `scripts/journal-index`.
 - [A newcomer's desk ended the daily notice for tips that it could not open](newcomer-silences-the-notice.md)
 - [A journalist who joined in the middle of a thread was told that the hosts had erased it](newcomer-told-thread-is-erased.md)
 - [One address could push newcomers out of a full table of links](newcomers-evicted-first.md)
+- [A sender was sent to a dead run, though a floodfill had answered with the new one](newer-record-thrown-away.md)
 - [The newest reply was shown before older ones](newest-reply-shown-first.md)
 - [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
+- [An old export, imported under another name, let a revoked reader back in](old-export-readmits-a-revoked-reader.md)
+- [A backup of the folder could not oust a seized host](old-folder-keeps-seized-host.md)
+- [The old program ran an upgraded host as an empty one](old-host-accepts-converted-store.md)
 - [An old spare folder that shortens the retention could hide mail early](old-spare-shortens-retention.md)
+- [An old copy of a newsroom's folder could not oust a seized host](old-stick-keeps-seized-newsroom-host.md)
+- [An old copy of a newsroom's folder gave a removed host its seat back](old-stick-reseats-removed-host.md)
 - [Newsroom files of an older version were called damaged](older-files-called-damaged.md)
 - [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
+- [One message that could not be stored ended every wait for mail](one-dead-contact-ends-every-wait.md)
 - [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
 - [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
@@ -358,7 +403,9 @@ Written by `scripts/journal-index`.
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
 - [Each outage showed an unlisted router to two more relays](outages-add-up.md)
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
+- [An unconfirmed tip that a journalist had deleted could not be sent again](page-cannot-resend-a-deleted-tip.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
+- [A web page's hidden or struck words arrived as plain ones](page-style-hides-words.md)
 - [`newsroom page` printed an invitation to removed hosts](page-with-old-invitation.md)
 - [The pages left people stuck, or told them the wrong thing](pages-left-people-stuck.md)
 - [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
@@ -367,6 +414,7 @@ Written by `scripts/journal-index`.
 - [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)
 - [A paste that chose a recipient in its second line went to the last choice](paste-goes-to-the-last-choice.md)
 - [Input as people paste and save it was refused, without the cause](pasted-input-refused.md)
+- [A reader that paused lost the end of its answer](paused-reader-loses-the-end.md)
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
@@ -388,13 +436,20 @@ Written by `scripts/journal-index`.
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
 - [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
 - [On real processes an outage's p99 was ten times the floor](real-outage-is-slow.md)
+- [A receipt could precede the erasure that it stands for](receipt-before-erasure.md)
+- [A message that a block had discarded was called received](received-though-discarded.md)
 - [`desk recover` claimed every message, and had left out replies](recover-claims-every-message.md)
 - [A hard link in a removed journalist's folder could erase the desk that stays](recover-follows-hard-links.md)
 - [`desk recover` let a removed journalist erase the desk that stays](recover-follows-links.md)
+- [`desk recover` said that it had every tip, and left one in the former desk](recover-leaves-tip-in-old-backup.md)
+- [`desk recover` did not name a reply whose tip had expired](recover-omits-reply-of-expired-tip.md)
 - [`desk recover` did not retry what an earlier version had passed over](recover-skips-earlier-items.md)
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
+- [A backup that the hosts refused took a mailbox away from them](refused-backup-unhosts-mailbox.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
+- [The step that upgraders were told to take could lock their mail away](refused-move-locks-mailbox.md)
+- [A move that the hosts refused left the mailbox offline](refused-move-strands-mailbox.md)
 - [A refused `open` left a mailbox that kept a working one offline](refused-open-leaves-a-mailbox.md)
 - [At hosts with no room for a pin, a message and its resend still erased each other](refused-pin-loses-a-message.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
@@ -413,21 +468,29 @@ Written by `scripts/journal-index`.
 - [With a full quota, an old list of members that came again removed a member for good](repeated-list-removes-a-member.md)
 - [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
 - [A replayed link initiation delivered frames twice](replayed-refused-zero-rtt.md)
+- [While one host was down, a reply with a file kept all replies from being deleted](replies-cannot-be-deleted-while-a-host-is-down.md)
 - [A reply did not always bear its request's id](reply-changes-the-id.md)
 - [`tip replies --to` saved two files under one name](reply-files-share-a-name.md)
 - [A reply was shown before a colleague's earlier one, which the source had answered and deleted](reply-precedes-a-deleted-one.md)
 - [A reply that was sent was reported as failed](reply-reported-as-failed.md)
+- [A resend to a drop was erased, and its original expired first](resend-expires-before-its-until.md)
 - [Twelve datagrams a second kept long messages out](reservations-held-by-waiting.md)
 - [A reset could cross a byte stream as a clean end](reset-as-clean-end.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
+- [A hidden router could draw a new guard as it restarted, though all four of its own answered](restart-draws-a-guard.md)
 - [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
 - [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
 - [A tip that was sent again after a kill did not become the last word](resumed-tip-not-last-word.md)
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
 - [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
+- [A desk that came back while a host was down let the hosts erase a colleague's unread tip](returning-desk-releases-colleagues-tip.md)
+- [A revoked token's drop could not be acknowledged to its end](revoked-drop-cannot-be-acked.md)
+- [A revoked token's drop could not be emptied](revoked-drop-cannot-be-emptied.md)
 - [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
+- [Salvage kept nothing of an earlier release's mail file](salvage-empties-old-mailbox.md)
 - [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
+- [An old mail file with a damaged schema was taken for a later version's](salvage-refuses-damaged-schema.md)
 - [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](salvaged-file-never-copied.md)
 - [A SAM client that wrote without a pause silenced its router](sam-client-keeps-the-thread.md)
 - [A SAM session that closed during a name lookup dropped what was written](sam-close-during-lookup.md)
@@ -441,6 +504,7 @@ Written by `scripts/journal-index`.
 - [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
 - [A second browser or profile made an upload fail](second-browser-fails-upload.md)
 - [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
+- [A second founding hid the loss of every disk](second-founding-hides-a-loss.md)
 - [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [A second tab made an upload fail](second-tab-fails-upload.md)
 - [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
@@ -455,10 +519,14 @@ Written by `scripts/journal-index`.
 - [With a short list, a source dialled a card that had a second role](short-card-list.md)
 - [Questions for short ids could keep a router on a wide line hashing](short-ids-cost-the-answerer.md)
 - [On a congested network, a router reset visits through SOCKS and SAM](shorter-frame-resets-visit.md)
+- [After the retention was shortened, a newcomer's desk let the hosts erase an unread tip](shorter-retention-releases-unread-tip.md)
 - [Four guards that forwarded nothing stopped a router for good](silent-guards.md)
 - [`publish` dropped a silent host that had the last copy of confirmed mail](silent-host-dropped.md)
 - [A silent SAM stream ended as if complete when its router died early](silent-stream-ends-cleanly.md)
 - [A router that was sent a packet did not always count as a witness](silent-witnesses.md)
+- [A sleeping router crashed when an upload had taken another destination's tunnels](sleeper-crashes-at-tunnel-limit.md)
+- [On a device that sleeps, `open` waited for an earlier reader's ack](sleeping-open-waits-behind-an-ack.md)
+- [A presentation with a table was held back](slide-with-table-is-refused.md)
 - [Slow answers could confirm a time that was over 3 s off](slow-answers-confirm-a-wrong-time.md)
 - [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
 - [A new network took 40 s to form](slow-forming.md)
@@ -468,6 +536,7 @@ Written by `scripts/journal-index`.
 - [The router hung up on a slow reader](slow-reader-hung-up-on.md)
 - [One slow relay kept a small network from the time](slow-relay-stops-the-clock.md)
 - [A source or desk that is short of CPU gives up, with a false reason](slow-router-called-failed.md)
+- [A site on a slow line reset downloads that began together](slow-site-resets-its-downloads.md)
 - [An upload to a slow but steady reader was reset after five minutes](slow-upload-reset.md)
 - [Small holes that a peer could use](small-holes.md)
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
@@ -477,8 +546,10 @@ Written by `scripts/journal-index`.
 - [A source could not tell that a reply was lost](source-not-warned-of-lost-reply.md)
 - [A spare folder could not publish once all its hosts had been replaced](spare-knows-no-host.md)
 - [A spare stick's removal of one journalist could bring back another](spare-removal-undoes-another.md)
+- [With only the root key and one host, a newsroom could never be opened again](spare-root-key-cannot-replace.md)
 - [After an upgrade, a spare folder undid an earlier removal for good](spare-undoes-unlisted-removal.md)
 - [A host that a spare folder had added hid the loss of confirmed tips](spares-host-hides-a-loss.md)
+- [A sound database could be reported as damaged](sqlite-error-is-not-damage.md)
 - [Whoever knew a `.b32.i2p` name could keep its application from starting](squatted-alias.md)
 - [Beside "Sent", the page showed a count that lacked that tip](stale-count-beside-receipt.md)
 - [After a stall, a source could call although a far end had seen it start](stall-hides-a-far-end.md)
@@ -513,8 +584,10 @@ Written by `scripts/journal-index`.
 - [Warnings of a stolen desk, and of tips that could not be opened, were swallowed](swallowed-warnings.md)
 - [Gateways that swallowed datagrams kept their tunnels for a minute](swallowing-gateways.md)
 - [One address could keep sources from starting](sync-floods.md)
+- [A test's virtual clock ran on while the kernel still held its bytes](test-clock-outran-the-kernel.md)
 - [Three tests believed that they held a mailbox's loading up](test-held-no-loader.md)
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
+- [A stranger's text drew a row that was exactly a contact's message](text-poses-as-a-contact.md)
 - [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
 - [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
@@ -529,6 +602,8 @@ Written by `scripts/journal-index`.
 - [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
 - [`desk read` overwrote the only copy of a source's earlier messages](transcript-overwritten.md)
 - [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
+- [Two routers each erased the other's copy of a message](twins-erase-each-others-copy.md)
+- [An ack erased another router's stream with the same label](twins-labels-collide.md)
 - [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
 - [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
@@ -542,6 +617,8 @@ Written by `scripts/journal-index`.
 - [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
 - [`desk delete` erased a tip that nobody had seen](unseen-tip-deleted.md)
 - [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
+- [A message that had never left "may or may not have arrived"](unsent-message-may-have-arrived.md)
+- [A key that was never started ousted a healthy host](unused-replacement-key.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)
 - [A spare folder that had outnumbered a removal under version 2 brought a first host back](version-2-first-host-outnumbered.md)
@@ -549,6 +626,7 @@ Written by `scripts/journal-index`.
 - [A spare folder that had outnumbered a removal under version 2 brought the journalist back](version-2-hirings-unlisted.md)
 - [A lower roster of a spare folder brought back a host that version 2 had removed](version-2-lower-spare-adds-host.md)
 - [After the whole network's time has gone back, a restart is slow](versions-ahead-of-the-clock.md)
+- [A cleaned recording kept its encoder's words, and what was trimmed off](video-header-keeps-sei.md)
 - [A visitor's router behaved as a server](visitor-was-no-client.md)
 - [A suspend of the machine excused failures that had nothing to do with it](void-run-hides-failures.md)
 - [One application's requests could fill its router's heap](waiting-requests-fill-the-heap.md)
@@ -561,6 +639,7 @@ Written by `scripts/journal-index`.
 - [A link's window grew for one round too many](window-overshoots.md)
 - [A source is told that no reply is waiting while one is held back](withheld-reply-called-absent.md)
 - [Hostile destinations could fill a caller's thread with proof of work](work-fills-the-thread.md)
+- [An Error on a worker's thread left its caller waiting for good](worker-error-loses-the-callback.md)
 - [A clock that said 1970 let a host with an empty disk count at once](wrong-clock-ends-recovery.md)
 - [Setting a wrong clock ended a mailbox's warning that it had been restored](wrong-clock-ends-restore-warning.md)
 - [A host that was started once with another newsroom's key erased all its mail](wrong-key-erases-host.md)
@@ -568,3 +647,4 @@ Written by `scripts/journal-index`.
 - [Wrong verdicts on NAT after a wipe, and an invented guard](wrong-nat-verdicts.md)
 - [After a deletion, a desk showed tips in a wrong order with no mark](wrong-order-after-a-deletion.md)
 - [Two tests wanted `not_found` from a network that was too young to say it](young-network-in-tests.md)
+- [A cleaned ZIP named its maker in a lock file](zip-names-its-maker.md)

@@ -13,6 +13,7 @@ Written by `scripts/journal-index`.
 - [Catching up while mail arrives](catching-up-under-load.md)
 - [Cell sizes](cell-sizes.md)
 - [Lines that change](changing-lines.md)
+- [A chat whose mail comes in any order](chat-order-and-members.md)
 - [A messenger on drops](chat.md)
 - [`./check` runs named steps](check-in-steps.md)
 - [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
@@ -24,6 +25,7 @@ Written by `scripts/journal-index`.
 - [Not waking for acks and keepalives](deferrable-packets.md)
 - [How a drop resumes, and what that leaves behind](drop-resuming.md)
 - [Drops: mail for someone whose router is off](drops.md)
+- [Erasing mail only by acks](erasing-only-by-acks.md)
 - [Fail-stop: a router that meets a bug exits](fail-stop.md)
 - [Transfers at the speed of the line](fast-transfers.md)
 - [Newsrooms of format 1 open in place](format-1.md)
@@ -68,6 +70,7 @@ Written by `scripts/journal-index`.
 - [Sources and desks on the store](newsroom-clients-on-the-store.md)
 - [The newsroom's fault search](newsroom-fault-search.md)
 - [The newsroom format](newsroom-format.md)
+- [The source is asked about what a copy hides](newsroom-hidden-content.md)
 - [Newsroom hosts, uploads and pages](newsroom-hosts-and-pages.md)
 - [An inbox for 1,000 threads, and hearing of a tip](newsroom-inbox.md)
 - [Warning of lost mail, and sending through a stale host](newsroom-loss-and-stale-hosts.md)
@@ -127,4 +130,5 @@ Written by `scripts/journal-index`.
 - [Finding out what the uplink carries](uplink-capacity.md)
 - [When a popular destination dies](vanished-destinations.md)
 - [How a server tells its visitors apart](visitors-of-a-site.md)
+- [Who holds a seat](who-holds-a-seat.md)
 - [Writing to one host](writing-to-one-host.md)

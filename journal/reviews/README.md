@@ -60,6 +60,7 @@ Written by `scripts/journal-index`.
 - [A second reading of what two readings left, and of the last changes](second-reading-of-the-last-changes.md)
 - [A second reading of the readers' own fixes](second-reading-of-the-readers-fixes.md)
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)
+- [What three testers checked at bac96f4a, and their leads](testers-leads-after-bac96f4a.md)
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
 - [Upgrades from the releases, by hand and by test](upgrades-by-hand.md)
