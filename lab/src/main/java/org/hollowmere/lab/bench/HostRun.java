@@ -58,6 +58,8 @@ final class HostRun {
         var inspector = new Inspector(addresses);
         var routerProcesses = new RouterProcesses(share, sharedState, new Disks(share, sharedState), launcher);
         Thread meter = Thread.ofPlatform().daemon().start(new Meter(share, sharedState, routerProcesses));
+        Thread starver =
+                Thread.ofPlatform().daemon().start(new Starver(share.plan().scenario(), sharedState, routerProcesses));
         try (var history = new HistoryWriter(share.out(), "driver");
                 Selector selector = Selector.open()) {
             try (routerProcesses) {
@@ -69,6 +71,7 @@ final class HostRun {
                 else driver.begin();
                 driver.run(inspector);
             } finally {
+                starver.interrupt();
                 meter.interrupt();
                 meter.join();
                 for (SelectionKey key : selector.keys()) key.channel().close();

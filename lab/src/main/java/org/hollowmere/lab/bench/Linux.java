@@ -1,13 +1,19 @@
 package org.hollowmere.lab.bench;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.stream.Stream;
 
 /** What the benchmark needs of the operating system, and Java does not offer. */
 final class Linux {
@@ -16,8 +22,34 @@ final class Linux {
     private static final int SIGSTOP = 19;
     private static final int PR_SET_PDEATHSIG = 1;
     private static final int MILLIS_PER_TICK = 10;
+    private static final int CPU_SET_BYTES = 128;
 
     private Linux() {}
+
+    static BitSet ownCores() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment set = arena.allocate(CPU_SET_BYTES);
+            affinity("sched_getaffinity", 0, set);
+            return BitSet.valueOf(set.asByteBuffer());
+        }
+    }
+
+    /** Moves all of a process's threads to these cores. */
+    static void confine(long pid, BitSet cores) {
+        try (Arena arena = Arena.ofConfined();
+                Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+            MemorySegment set = arena.allocate(CPU_SET_BYTES);
+            set.asByteBuffer().put(cores.toByteArray());
+            threads.forEach(thread -> affinity(
+                    "sched_setaffinity", Integer.parseInt(thread.getFileName().toString()), set));
+        } catch (IOException | UncheckedIOException _) {
+            // It has just been killed.
+        }
+    }
+
+    private static void affinity(String function, int thread, MemorySegment set) {
+        call(function, FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), thread, set.byteSize(), set);
+    }
 
     static void freeze(Process process, boolean frozen) {
         if (!process.isAlive()) return;

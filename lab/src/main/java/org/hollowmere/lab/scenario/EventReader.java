@@ -10,10 +10,11 @@ import org.hollowmere.lab.scenario.Change.Disk;
 import org.hollowmere.lab.scenario.Scenario.Event;
 import org.hollowmere.lab.scenario.Scenario.Pick;
 import org.hollowmere.lab.scenario.Scenario.Region;
+import org.hollowmere.lab.scenario.Scenario.Starvation;
 import org.hollowmere.lab.scenario.Scenario.Surge;
 import org.hollowmere.lab.scenario.Scenario.Who;
 
-/** Separates a file's events into those that pick routers and those that change the traffic. */
+/** Separates a file's events into those that pick routers, those that change the traffic, and those that take cores away. */
 final class EventReader {
     private enum Kind {
         KILL,
@@ -22,12 +23,14 @@ final class EventReader {
         DEGRADE,
         SKEW,
         SURGE,
+        STARVE,
         BETRAY
     }
 
     private final List<String> regions;
     private final List<Event> events = new ArrayList<>();
     private final List<Surge> surges = new ArrayList<>();
+    private final List<Starvation> starvations = new ArrayList<>();
 
     EventReader(List<Region> regions) {
         this.regions = regions.stream().map(region -> "region:" + region.name()).toList();
@@ -39,6 +42,10 @@ final class EventReader {
 
     List<Surge> surges() {
         return List.copyOf(surges);
+    }
+
+    List<Starvation> starvations() {
+        return List.copyOf(starvations);
     }
 
     /** Keeps one event, and returns whether its list grew, which it always does. */
@@ -53,6 +60,9 @@ final class EventReader {
             case DEGRADE -> passing(in, degrade(in), "for_s");
             case SKEW -> lasting(in, new Change.Skew(Math.round(1000 * in.number("by_s", -1e9, 1e9))));
             case BETRAY -> lasting(in, new Change.Betray(in.choice("how", Betrayal.values())));
+            case STARVE ->
+                starvations.add(
+                        new Starvation(in.duration("at_s"), in.duration("for_s"), in.number("cores_left", 0.001, 1)));
             case SURGE ->
                 surges.add(new Surge(
                         in.duration("at_s"),
@@ -74,7 +84,13 @@ final class EventReader {
         long ramp = onset instanceof Change.Degrade && in.has("ramp_s") ? in.duration("ramp_s") : 0;
         if (ramp > 0 && ramp >= lasts.orElseThrow()) throw in.error("ramp_s", "must be less than for_s");
         return new Event(
-                events.size() + surges.size(), in.text("kind"), in.duration("at_s"), pick(in), onset, lasts, ramp);
+                events.size() + surges.size() + starvations.size(),
+                in.text("kind"),
+                in.duration("at_s"),
+                pick(in),
+                onset,
+                lasts,
+                ramp);
     }
 
     private Pick pick(Fields in) throws BadScenario {

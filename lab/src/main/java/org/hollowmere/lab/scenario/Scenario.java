@@ -25,7 +25,19 @@ public record Scenario(
         double churnPerHour,
         List<Event> events,
         List<Surge> surges,
+        List<Starvation> starvations,
         String json) {
+
+    /** The share of their cores that the routers have at this time. */
+    public double coresLeftAt(long sinceTrafficStart) {
+        double left = 1;
+        for (Starvation each : starvations) {
+            if (sinceTrafficStart >= each.at && sinceTrafficStart < each.at + each.lasts) left *= each.coresLeft;
+        }
+        return left;
+    }
+
+    public record Starvation(long at, long lasts, double coresLeft) {}
 
     /** One of several options that are drawn in proportion to their shares. */
     public interface Shared {

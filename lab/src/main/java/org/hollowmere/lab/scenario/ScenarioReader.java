@@ -78,6 +78,8 @@ public final class ScenarioReader {
         Network network = in.object("network", ScenarioReader::network);
         var events = new EventReader(network.regions());
         if (in.has("events")) in.list("events", events::read);
+        if (!events.starvations().isEmpty() && network.routersPerCore() == 0)
+            throw in.error("network.routers_per_core", "must be given, since an event takes cores away");
         return new Scenario(
                 in.text("name"),
                 in.has("why") ? in.text("why") : "",
@@ -92,6 +94,7 @@ public final class ScenarioReader {
                 in.number("churn_per_hour", 0, 1000, 0),
                 events.events(),
                 events.surges(),
+                events.starvations(),
                 json);
     }
 

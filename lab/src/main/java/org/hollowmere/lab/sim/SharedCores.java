@@ -13,17 +13,19 @@ final class SharedCores {
 
     private final double cores;
     private double computing;
+    private double coresLeft = 1;
 
     SharedCores(Scenario scenario) {
         cores = scenario.routers() / scenario.network().routersPerCore();
     }
 
-    void update(long elapsedMillis, LongSupplier computingNow) {
+    void update(long elapsedMillis, double shareLeft, LongSupplier computingNow) {
+        coresLeft = shareLeft;
         if (Double.isInfinite(cores)) return;
         computing += (computingNow.getAsLong() - computing) * elapsedMillis / (elapsedMillis + SMOOTHING_MILLIS);
     }
 
     double slowdown() {
-        return Math.max(1, computing / cores);
+        return Math.max(1, computing / (cores * coresLeft));
     }
 }

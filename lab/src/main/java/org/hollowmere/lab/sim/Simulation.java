@@ -176,6 +176,7 @@ public final class Simulation {
             world.sharedCores()
                     .update(
                             end - start,
+                            plan.scenario().coresLeftAt(start - plan.trafficStart()),
                             () -> machines()
                                     .filter(machine -> machine.isComputingAt(start))
                                     .count());
