@@ -11,7 +11,7 @@ import org.hollowmere.core.time.Timers;
  */
 final class Lateness {
     /** More than jitter, a modem's queue or a change of route usually adds to a round trip. */
-    private static final int BEGINS_AT_MILLIS = 350;
+    static final int BEGINS_AT_MILLIS = 350;
 
     private static final int ENDS_AT_MILLIS = 120;
     /** With this, a dead neighbour is still given up in 15 s, and a build is answered in 20. */

@@ -15,6 +15,7 @@ record LinkContext(
         LinkRtt.Ensemble ensemble,
         LineDelay lineDelay,
         Lateness lateness,
+        SlowNeighbours slow,
         FrameMemory memory,
         LinkTable table,
         LinkListener listener,

@@ -97,6 +97,7 @@ public final class Links {
                 new LinkRtt.Ensemble(),
                 new LineDelay(timers, table, id),
                 new Lateness(timers),
+                new SlowNeighbours(timers, internet),
                 memory,
                 table,
                 listener,
@@ -263,6 +264,14 @@ public final class Links {
     /** By how much most neighbours' answers are late, up to 2 s, or 0 if they are in time. Whoever is late should do less. */
     public long latenessMillis() {
         return context.lateness().millis();
+    }
+
+    /**
+     * By how much a live router's answer may be late, to judge by the slowest neighbours: up to 4 s, or 0 if they are in
+     * time. Whoever would take silence for death must wait several times that much longer.
+     */
+    public long worstDelayMillis() {
+        return Math.max(latenessMillis(), context.slow().worstMillis());
     }
 
     /** Tests our line once more, without showing our address to anybody new. */
