@@ -271,7 +271,7 @@ public final class Links {
      * time. Whoever would take silence for death must wait several times that much longer.
      */
     public long worstDelayMillis() {
-        return Math.max(latenessMillis(), context.slow().worstMillis());
+        return Math.max(2 * latenessMillis(), context.slow().worstMillis());
     }
 
     /** Tests our line once more, without showing our address to anybody new. */

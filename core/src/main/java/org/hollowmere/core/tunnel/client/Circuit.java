@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Circuit {
     /** Longer than a hop waits for the next, so that silence here means that the guard itself did not answer. */
     private static final long BUILD_WITHIN_MILLIS = 8_000;
-    /** It waits so many times the lateness of links longer, which is also more than a hop does. */
-    private static final int LATE_ROUND_TRIPS = 8;
 
     /** What was sent into a stall may time out after it has ended: a build, or the last of several echoes. */
     private static final long STALL_EXPLAINS_MILLIS = 12_000;
@@ -80,7 +79,7 @@ public final class Circuit {
     private final CircuitManager circuits;
     private final Crypto crypto;
     private final Builder builder;
-    private final Timer timeout;
+    private final AdaptiveTimeout timeout;
     private final List<byte[]> secrets = new ArrayList<>();
     private final List<byte[]> buildKeys = new ArrayList<>();
     private BuildReply.@Nullable Accepted farEnd;
@@ -108,7 +107,7 @@ public final class Circuit {
         this.rateClass = rateClass;
         this.builder = builder;
         this.startedAt = env.now();
-        this.timeout = env.timers().timer(this::onTimeout);
+        this.timeout = circuits.timeout(this::onSilence);
     }
 
     /** A hop whose key is invalid fails the build as an unreachable one does: lists of relays are not all signed. */
@@ -298,12 +297,6 @@ public final class Circuit {
     private void ban(int hop, long millis) {
         circuits.reputation().ban(hops.get(hop).id(), millis);
         if (hop == 0) guard.backOff(millis);
-    }
-
-    private void onTimeout() {
-        long dueAt = startedAt + BUILD_WITHIN_MILLIS + LATE_ROUND_TRIPS * circuits.latenessMillis();
-        if (circuits.env().now() < dueAt) timeout.at(dueAt);
-        else onSilence();
     }
 
     private void onSilence() {

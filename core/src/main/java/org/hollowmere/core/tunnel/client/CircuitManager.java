@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -47,6 +48,9 @@ public final class CircuitManager {
     private static final long STAYS_UNSAFE_MILLIS = 30_000;
     /** One is enough to prevent all calls. */
     private static final int MAX_UNSAFE_WITNESSES = 8;
+
+    /** One for each link of a tunnel, and one more, so that an owner waits longer than its hops do. */
+    private static final int LATE_ROUND_TRIPS = 4;
 
     private final Environment env;
     private final Internet internet;
@@ -212,6 +216,16 @@ public final class CircuitManager {
 
     boolean hasAnyoneAnsweredSince(long time) {
         return links.answeredAt() > time;
+    }
+
+    /** How much longer than usual a round trip through a live tunnel may take just now. */
+    long patienceMillis() {
+        return LATE_ROUND_TRIPS * links.worstDelayMillis();
+    }
+
+    /** For an answer through a tunnel, whose absence would cost the tunnel. */
+    AdaptiveTimeout timeout(Runnable action) {
+        return new AdaptiveTimeout(env.timers(), this::patienceMillis, action);
     }
 
     long latenessMillis() {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -41,16 +42,18 @@ final class LoopbackProber {
         private boolean droppedInDoubt;
     }
 
-    private record Loop(OwnedTunnel suspect, OwnedTunnel partner, long target, long sentAt, Timer timeout) {}
+    private record Loop(OwnedTunnel suspect, OwnedTunnel partner, long target, long sentAt, AdaptiveTimeout timeout) {}
 
+    private final CircuitManager circuits;
     private final Environment env;
     private final DirectionalPool outbound;
     private final DirectionalPool inbound;
     private final Map<Long, Loop> loops = new LinkedHashMap<>();
 
-    LoopbackProber(Environment env, DirectionalPool outbound, DirectionalPool inbound) {
+    LoopbackProber(CircuitManager circuits, DirectionalPool outbound, DirectionalPool inbound) {
 
-        this.env = env;
+        this.circuits = circuits;
+        this.env = circuits.env();
         this.outbound = outbound;
         this.inbound = inbound;
     }
@@ -104,7 +107,8 @@ final class LoopbackProber {
                 + partner.health.timeoutMarginMillis()
                 + suspect.roundTripMillis()
                 + partner.roundTripMillis();
-        Timer timeout = env.timers().after(timeoutMillis, () -> onLost(loopId));
+        AdaptiveTimeout timeout = circuits.timeout(() -> onLost(loopId));
+        timeout.after(timeoutMillis);
         loops.put(loopId, new Loop(suspect, partner, lease.nackTarget(env.crypto()), env.now(), timeout));
         suspect.probeHistory.underTest = true;
         out.send(lease, datagram, TraceTag.of(TraceTag.Purpose.PROBE));

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -51,7 +52,7 @@ final class TunnelHealth {
 
     private final Timers timers;
     private final OwnedTunnel tunnel;
-    private final Timer echoTimeout;
+    private final AdaptiveTimeout echoTimeout;
     private final Timer stallTimeout;
     private final Timer reportExpiry;
     private final RateMeter cells = new RateMeter(2_000);
@@ -70,7 +71,7 @@ final class TunnelHealth {
     TunnelHealth(Timers timers, OwnedTunnel tunnel, long buildMillis) {
         this.timers = timers;
         this.tunnel = tunnel;
-        this.echoTimeout = timers.timer(this::onEchoMissed);
+        this.echoTimeout = tunnel.pool.timeout(this::onEchoMissed);
 
         this.stallTimeout = timers.timer(() -> tunnel.pool.onLongStall(tunnel));
         this.reportExpiry = timers.timer(() -> setQueueDelay(0));

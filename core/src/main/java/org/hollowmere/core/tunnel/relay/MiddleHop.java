@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.relay;
 
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class MiddleHop extends Hop implements CellSender.Listener, RelayInstruments.Onward {
     /** Longer than the hops beyond can take, even if one of them is dialling a dead router. */
     private static final long ANSWER_WITHIN_MILLIS = 7_000;
-    /** It waits so many times the lateness of links longer, as a dial does. */
-    private static final int LATE_ROUND_TRIPS = 6;
+    /** It waits so many times the worst delay of neighbours longer. */
+    private static final int LATE_ROUND_TRIPS = 3;
 
     /** Notices need no credit and go ahead of cells, so those that we pass on may cost no more than the reservation. */
     private static final int NOTICES_PER_CELL = 16;
@@ -35,7 +36,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         void answer(BuildReply own, byte[] further);
     }
 
-    private record Awaiting(Answerer answerer, BuildReply accepted, Timer timeout) {}
+    private record Awaiting(Answerer answerer, BuildReply accepted, AdaptiveTimeout timeout) {}
 
     final Link far;
     final long farId;
@@ -67,8 +68,9 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     void extend(byte[] build, BuildReply accepted, Answerer answerer) {
-        long patience = ANSWER_WITHIN_MILLIS + LATE_ROUND_TRIPS * relay.latenessMillis();
-        awaiting = new Awaiting(answerer, accepted, relay.timers().after(patience, this::onFarGone));
+        var timeout = new AdaptiveTimeout(relay.timers(), () -> LATE_ROUND_TRIPS * relay.worstDelayMillis(), this::onFarGone);
+        timeout.after(ANSWER_WITHIN_MILLIS);
+        awaiting = new Awaiting(answerer, accepted, timeout);
         // Only keepalives can show that an inbound tunnel is broken. An outbound one shows it at its next cell.
         if (terms.inbound()) far.hold();
         else far.holdQuietly();

@@ -268,8 +268,8 @@ public final class Relay {
         return CellPriority.relayed(timers(), rateClass, shedder::isShedding);
     }
 
-    long latenessMillis() {
-        return links.latenessMillis();
+    long worstDelayMillis() {
+        return links.worstDelayMillis();
     }
 
     boolean isShedding() {

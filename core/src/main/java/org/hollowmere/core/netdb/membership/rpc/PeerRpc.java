@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public class PeerRpc {
     static final int MAX_PARTS = 128;
     private static final long ANSWER_WITHIN_MILLIS = 8_000;
+    /** A handshake, a question, and one of them again. */
+    private static final int LATE_ROUND_TRIPS = 3;
+
     private static final long BEHIND_MILLIS = 100;
 
     /** Each call has exactly one answer or failure. A malformed answer is a failure. */
@@ -41,7 +44,7 @@ public class PeerRpc {
         void onFailure();
     }
 
-    private record Call(Link link, Caller caller, Parts parts, Timer timeout) {}
+    private record Call(Link link, Caller caller, Parts parts, long madeAt, Timer timeout) {}
 
     private final Environment env;
     private final Links links;
@@ -78,6 +81,7 @@ public class PeerRpc {
                         link,
                         caller,
                         new Parts(MAX_PARTS),
+ env.now(),
                         env.timers().after(ANSWER_WITHIN_MILLIS, () -> onTimeout(id))));
         link.send(frame(type, id, question));
     }
@@ -99,6 +103,11 @@ public class PeerRpc {
     /** Whether a call that was made then, and has just failed, shows anything of its target. */
     public boolean couldCallSince(long time) {
         return heardSince(time);
+    }
+
+    /** How much longer than usual a live peer may take just now. */
+    public long delayMillis() {
+        return LATE_ROUND_TRIPS * links.worstDelayMillis();
     }
 
     public boolean isUplinkBacklogged() {
@@ -143,7 +152,7 @@ public class PeerRpc {
 
     private void onTimeout(long id) {
         Call call = Objects.requireNonNull(open.get(id));
-        long deadline = call.caller.deadline();
+        long deadline = Math.max(call.caller.deadline(), call.madeAt + ANSWER_WITHIN_MILLIS + delayMillis());
         if (env.now() < deadline) call.timeout.at(deadline);
         else fail(id);
     }
