@@ -191,6 +191,11 @@ public final class Links {
         context.capacity().checkOnlyUnderLoad();
     }
 
+    /** Takes how late the router's thread runs its timers, so that this is not mistaken for a narrow uplink. */
+    public void reportLag(long millis) {
+        context.capacity().reportLag(millis);
+    }
+
     /** Stops measuring the uplink by these neighbours, which would keep their links open. */
     public void dropReflectors(Predicate<Endpoint> which) {
         context.capacity().dropReflectors(which);
