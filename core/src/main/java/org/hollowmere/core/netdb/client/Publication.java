@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.client;
 
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -46,6 +47,9 @@ public final class Publication {
 
     /** A lost round must be repeated before the signatures that it should have replaced expire. */
     private static final long MAX_MARGIN_MILLIS = 6_000;
+
+    /** Among queues a reply has so much longer. The next round goes meanwhile, by other tunnels and to other replicas. */
+    private static final long CROWDED_MARGIN_MILLIS = Publisher.RENEW_EVERY_MILLIS;
 
     interface Listener {
         void onAcknowledged(long version);
@@ -297,11 +301,12 @@ public final class Publication {
         long sentAt = env.now();
         int round = turn;
         long margin = Math.min(MARGINS * tunnelRpc.marginMillis(pair), MAX_MARGIN_MILLIS);
-        Timer timeout = env.timers().after(pair.expectedMillis() + margin, () -> {
+        var timeout = new AdaptiveTimeout(env.timers(), () -> tunnelRpc.isCrowded() ? CROWDED_MARGIN_MILLIS : 0, () -> {
             if (replica.suspected || replica.answeredAt > sentAt) return;
             pair.suspect();
             onTimeout(replica, round);
         });
+        timeout.after(pair.expectedMillis() + margin);
         tunnelRpc.awaitReply(pair, replyTo, reply -> {
             timeout.cancel();
             replica.answeredAt = env.now();

@@ -110,6 +110,7 @@ public final class Publisher implements Publication.Listener {
     private long acknowledged;
     private long announced;
     private long acknowledgedAt = Long.MIN_VALUE;
+    private int unacknowledgedRounds;
     private boolean superseded;
     private boolean contested;
     private long outrankedVersion;
@@ -208,6 +209,7 @@ public final class Publisher implements Publication.Listener {
     public void onAcknowledged(long version) {
         if (closed || version <= lastForOtherReaders) return;
         acknowledgedAt = env.now();
+        unacknowledgedRounds = 0;
         listener.onFindable();
         if (version <= acknowledged) return;
         acknowledged = version;
@@ -221,7 +223,8 @@ public final class Publisher implements Publication.Listener {
 
     @Override
     public void onTrouble() {
-        renewWithin(RestartTimers.MAX_PUBLICATION_DELAY);
+        // Among queues the round is probably only late, and another would lengthen them.
+        if (!tunnelRpc.isCrowded()) renewWithin(backedOff(RestartTimers.MAX_PUBLICATION_DELAY));
     }
 
     @Override
@@ -268,6 +271,11 @@ public final class Publisher implements Publication.Listener {
         }
     }
 
+    /** Doubles with each further round that has no acknowledgement, up to the usual period. */
+    private long backedOff(long millis) {
+        return Math.min(millis << Math.clamp(unacknowledgedRounds - 1, 0, Byte.SIZE), RENEW_EVERY_MILLIS);
+    }
+
     private void renewWithin(long millis) {
         if (!closed) {
             renewal.noLaterThan(Math.max(
@@ -294,9 +302,12 @@ public final class Publisher implements Publication.Listener {
                     .renew(newest, readers);
         }
         renewedAt = env.now();
+        unacknowledgedRounds++;
         publishedTunnels = subject.tunnels.inbound();
         // Independent jitter keeps renewal times from linking two destinations on one router.
-        long period = isFindable() ? RENEW_EVERY_MILLIS : RestartTimers.PUBLICATION_RETRY;
+        long period = RestartTimers.PUBLICATION_RETRY;
+        if (isFindable()) period = RENEW_EVERY_MILLIS;
+        else if (tunnelRpc.isCrowded()) period = backedOff(period);
         renewal.after(period - env.random().nextLong(period / 8));
     }
 

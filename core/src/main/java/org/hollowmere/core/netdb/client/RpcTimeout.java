@@ -23,6 +23,11 @@ final class RpcTimeout {
         excess.add((float) Math.clamp(excessMillis, 0, MAX_MILLIS));
     }
 
+    /** Whether most replies come, but seconds late. */
+    boolean areMostLate() {
+        return excess.mean() >= MAX_MILLIS / 3f;
+    }
+
     /** About the 95th percentile, the usual point at which to hedge a request. */
     long millis(long reportedQueueMillis) {
         return Math.clamp(

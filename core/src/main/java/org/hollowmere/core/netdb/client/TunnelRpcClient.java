@@ -147,10 +147,10 @@ public final class TunnelRpcClient {
     }
 
     /**
-     * Whether relays report a queue. Retries by streams do not count: stale leases also cause those, and need a lookup.
+     * Whether relays report a queue, or replies show one. Retries by streams do not count: stale leases also cause those, and need a lookup.
      */
     boolean isCrowded() {
-        return tunnels.load().queueDelayMillis() > 0;
+        return tunnels.load().queueDelayMillis() > 0 || margin.areMostLate();
     }
 
     boolean hasFailedRecently() {
