@@ -79,6 +79,7 @@ public final class MembershipGossip {
     private final long startedAt;
     private long interval = MIN_INTERVAL_MILLIS;
     private int silentRounds;
+    private long roundAt;
     private long listAskedAt;
     private long compareAllAt = Long.MIN_VALUE;
     private long listsRefreshedAt = Long.MIN_VALUE;
@@ -155,6 +156,12 @@ public final class MembershipGossip {
     }
 
     private void round() {
+        long answersDueAt = roundAt + peerRpc.delayMillis();
+        if (silentRounds > 0 && env.now() < answersDueAt) {
+            next.at(Math.min(answersDueAt, env.now() + MIN_INTERVAL_MILLIS));
+            return;
+        }
+        roundAt = env.now();
         // Timeouts may mean that much of the table is dead, or across a partition.
         for (Contact peer : choosePeers(Math.min(1 + 2 * silentRounds++, MAX_PEERS_PER_ROUND))) sync(peer, true);
         monitor.onRound(lacksFloodfills());
@@ -278,12 +285,18 @@ public final class MembershipGossip {
     }
 
     private void refreshListsSoon() {
-        listRefresh.noLaterThan(env.now() + env.jitter(ALERT_INTERVAL_MILLIS));
+        listRefresh.noLaterThan(soonestRefresh());
+    }
+
+    /** Each is a question to every floodfill, and a change of the table makes all routers ask together. */
+    private long soonestRefresh() {
+        long delay = peerRpc.delayMillis();
+        boolean canWait = delay > 0 && !relays.candidates().isEmpty();
+        return env.now() + env.jitter(ALERT_INTERVAL_MILLIS + (canWait ? 2 * delay : 0));
     }
 
     private void refreshListsForGrowth() {
-        long soon = env.now() + env.jitter(ALERT_INTERVAL_MILLIS);
-        listRefresh.noLaterThan(Math.max(soon, listsRefreshedAt + MIN_GROWTH_REFRESH_GAP_MILLIS));
+        listRefresh.noLaterThan(Math.max(soonestRefresh(), listsRefreshedAt + MIN_GROWTH_REFRESH_GAP_MILLIS));
     }
 
     private void refreshLists() {
