@@ -15,7 +15,7 @@ final class Lateness {
 
     private static final int ENDS_AT_MILLIS = 120;
     /** With this, a dead neighbour is still given up in 15 s, and a build is answered in 20. */
-    private static final int MAX_MILLIS = 2_000;
+    static final int MAX_MILLIS = 2_000;
 
     private static final long ROUND_MILLIS = 500;
     private static final long FADES_IN_MILLIS = 8_000;

@@ -279,6 +279,11 @@ public final class Links {
         return Math.max(2 * latenessMillis(), context.slow().worstMillis());
     }
 
+    /** About how much longer than usual a link that we dialled takes to fail just now. */
+    public long failureDelayMillis() {
+        return Liveness.failureDelayMillis(worstDelayMillis());
+    }
+
     /** Tests our line once more, without showing our address to anybody new. */
     public void pingLastToAnswer() {
         table.pingLastToAnswer();

@@ -22,7 +22,7 @@ final class Liveness {
      */
     private static final int HELD_PROBES_TO_FAIL = 18;
 
-    /** While there is {@link Lateness}, one probe stands for so many, and waits as long as they would and that much more. */
+    /** While answers are late, one probe stands for so many, and waits as long as they would and that much more. */
     private static final int WEIGHT_IF_LATE = 3;
 
     private static final int RESPONDER_KEEPALIVE_MILLIS = 2_500;
@@ -69,6 +69,10 @@ final class Liveness {
         this.dialler = dialler;
         heardAt = now;
         sentAt = now;
+    }
+
+    static long failureDelayMillis(long lateness) {
+        return HELD_PROBES_TO_FAIL / WEIGHT_IF_LATE * Math.min(lateness, Lateness.MAX_MILLIS);
     }
 
     long heardAt() {
@@ -120,7 +124,7 @@ final class Liveness {
 
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */
     long nextProbeAt(int timeout, int lateness) {
-        if (lateness > 0) return probedAt + WEIGHT_IF_LATE * MAX_PROBE_GAP_MILLIS + lateness;
+        if (lateness > 0) return probedAt + WEIGHT_IF_LATE * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Lateness.MAX_MILLIS);
         return probedAt + (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS));
     }
 

@@ -11,8 +11,8 @@ import org.hollowmere.core.wire.Internet;
  * eventually perfect failure detector. On shared cores only the busiest few are late, which {@link Lateness} cannot see.
  */
 final class SlowNeighbours {
-    /** Whatever neighbours do, a dead one is given up in about 20 s. */
-    static final int MAX_MILLIS = 4_000;
+    /** Whatever neighbours do, a build is answered within 20 s. */
+    private static final int MAX_MILLIS = 4_000;
 
     private static final long REMEMBER_MILLIS = 20_000;
     private static final long RECOUNT_MILLIS = 250;

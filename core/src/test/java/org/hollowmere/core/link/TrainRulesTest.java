@@ -57,6 +57,20 @@ class TrainRulesTest {
         assertThat(estimator.kbit()).isGreaterThan(4_000);
     }
 
+    /** It would send its tunnels away, to relays that are as short of CPU. */
+    @Test
+    void aSpreadThatTheRoutersOwnLagExplainsDoesNotLowerTheEstimate() {
+        run(1_000, 0);
+        int spread = nextTrain(QUEUE_MILLIS).bytes * 8 / 1_000;
+        estimator.reportLag(spread);
+        answer(spread, 0);
+        assertThat(estimator.kbit()).isEqualTo(8_000);
+
+        run(10_000, 0);
+        answer(nextTrain(QUEUE_MILLIS).bytes * 8 / 1_000, 0);
+        assertThat(estimator.kbit()).as("once the lag is over").isEqualTo(1_000);
+    }
+
     /** One of the size that was sent would overflow a short modem buffer, and never be measured. */
     @Test
     void aTrainIsSizedByWhatIsDelivered() {

@@ -34,7 +34,10 @@ final class OutageCheck {
     }
 
     void onGuardLost() {
-        if (suspected || !isSilent()) return;
+        // Among slow neighbours a link fails so late that the line may be back by then.
+        long longer = links.failureDelayMillis();
+        boolean wasSilent = longer > 0 && !links.hasLineHeldSince(env.now() - HOLD_MILLIS - longer);
+        if (suspected || !(wasSilent || isSilent())) return;
         suspected = true;
         check();
     }
@@ -47,7 +50,7 @@ final class OutageCheck {
     private void check() {
         if (isSilent()) {
             backSince = Timers.NEVER;
-        } else if (backSince != Timers.NEVER && links.answeredAt() >= backSince + HOLD_MILLIS) {
+        } else if (backSince != Timers.NEVER && links.answeredAt() >= backSince + HOLD_MILLIS + links.failureDelayMillis()) {
             suspected = false;
             backSince = Timers.NEVER;
             onOver.run();
