@@ -82,6 +82,7 @@ public final class TunnelRpcClient {
             NetDbReply opened = reply.address.open(env.crypto(), sealed);
             awaited.remove(name);
             margin.onReply(env.now() - reply.expectedAt);
+            tunnels.load().onReply(env.now() - reply.expectedAt);
             reply.listener.accept(opened);
         } catch (Malformed _) {
             // Treated as lost. The caller's timeout handles it.

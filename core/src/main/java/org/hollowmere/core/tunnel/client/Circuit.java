@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -238,6 +239,7 @@ public final class Circuit {
     }
 
     private void onAnswer(byte[] message) {
+        circuits.lateness().onAnswer(circuits.env().now() - startedAt - RestartTimers.BUILD_HEDGE_DELAY);
         try {
             for (int hop = 0; hop < Onion.HOPS; hop++) {
                 BuildReply answer = BuildReply.unwrap(crypto, buildKeys.get(hop), message);

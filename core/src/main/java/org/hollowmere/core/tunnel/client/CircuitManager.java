@@ -57,6 +57,7 @@ public final class CircuitManager {
     private final Links links;
     private final ExpiringMap<Endpoint, Boolean> unsafeWitnesses;
     private long suspectedAt = Long.MIN_VALUE;
+    private final TunnelLateness lateness;
     private final BuildBudget budget;
     private final BuildPriority priority;
     private final Reputation reputation;
@@ -85,7 +86,8 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        budget = new BuildBudget(env.timers(), links::latenessMillis, this::buildsUnderWay);
+        lateness = new TunnelLateness(links);
+ budget = new BuildBudget(env.timers(), lateness::millis, this::buildsUnderWay);
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);
@@ -228,8 +230,8 @@ public final class CircuitManager {
         return new AdaptiveTimeout(env.timers(), this::patienceMillis, action);
     }
 
-    long latenessMillis() {
-        return links.latenessMillis();
+    TunnelLateness lateness() {
+        return lateness;
     }
 
     private long buildsUnderWay() {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import java.util.function.LongConsumer;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.CoDel;
@@ -20,6 +21,7 @@ public final class CongestionState {
 
     private final Timers timers;
     private final LongSupplier lateness;
+ private final LongConsumer lateReplies;
     private long queueDelay;
     private long failedAt;
     private long congestedAt = Long.MIN_VALUE;
@@ -27,17 +29,18 @@ public final class CongestionState {
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
-        this(timers, () -> 0);
+        this(timers, () -> 0, _ -> {});
     }
 
-    /** {@code lateness} is that of the router's links. */
-    CongestionState(Timers timers, LongSupplier lateness) {
+    /** {@code lateness} is that of the router's tunnels, which {@code lateReplies} informs. */
+    CongestionState(Timers timers, LongSupplier lateness, LongConsumer lateReplies) {
+ this.lateReplies = lateReplies;
         this.lateness = lateness;
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.
     }
 
-    /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. Nobody reports the queue for a processor, so it is taken from the lateness of links. */
+    /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. Nobody reports the queue for a processor, so it is taken from the lateness of relays. */
     public long queueDelayMillis() {
         return Math.max(queueDelay, Onion.HOPS * lateness.getAsLong() / 2);
     }
@@ -76,6 +79,11 @@ public final class CongestionState {
     /** An acknowledgement has come, this much later than it would have through empty tunnels. */
     public void onRoundTrip(long queuingMillis) {
         if (queuingMillis >= CoDel.TARGET_MILLIS) lateAnswerAt = timers.now();
+    }
+
+    /** A floodfill's reply has come, this much later than it would have through empty tunnels. */
+    public void onReply(long lateMillis) {
+        lateReplies.accept(lateMillis);
     }
 
     /** A hop has just reported a queue. */
