@@ -124,7 +124,8 @@ final class Liveness {
 
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */
     long nextProbeAt(int timeout, int lateness) {
-        if (lateness > 0) return probedAt + WEIGHT_IF_LATE * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Lateness.MAX_MILLIS);
+        if (lateness > 0)
+            return probedAt + WEIGHT_IF_LATE * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Lateness.MAX_MILLIS);
         return probedAt + (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS));
     }
 

@@ -10,7 +10,8 @@ class SlowNeighboursTest {
     private final Network network = new Network();
     private final Node router = network.add();
     private final List<Node> neighbours = Stream.generate(network::add).limit(8).toList();
-    private final List<Link> links = neighbours.stream().<Link>map(router::connect).toList();
+    private final List<Link> links =
+            neighbours.stream().<Link>map(router::connect).toList();
 
     @Test
     void aNeighbourThatFallsSecondsBehindKeepsItsLinkAndIsSentNoMore() {
@@ -100,6 +101,8 @@ class SlowNeighboursTest {
     }
 
     private long packetsTo(Node neighbour) {
-        return network.sentBy(router).stream().filter(packet -> packet.to().equals(neighbour.endpoint)).count();
+        return network.sentBy(router).stream()
+                .filter(packet -> packet.to().equals(neighbour.endpoint))
+                .count();
     }
 }

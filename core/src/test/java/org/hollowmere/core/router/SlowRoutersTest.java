@@ -47,10 +47,13 @@ class SlowRoutersTest {
     }
 
     private long total(String counter) {
-        return all().stream().mapToLong(router -> router.router().status().counters().getOrDefault(counter, 0L)).sum();
+        return all().stream()
+                .mapToLong(router -> router.router().status().counters().getOrDefault(counter, 0L))
+                .sum();
     }
 
     private List<Machine> all() {
-        return Stream.concat(network.floodfills.stream(), network.relays.stream()).toList();
+        return Stream.concat(network.floodfills.stream(), network.relays.stream())
+                .toList();
     }
 }

@@ -18,15 +18,19 @@ class RebuildStormTest {
     @Test
     void routersOnHalfFullCoresAreCalmAMinuteAfterTheyWereStarved(@TempDir Path out) throws Exception {
         JsonNode report = SimulationTest.run(Scenarios.plan("starved/busy-cores"), Settings.of(1, true), out);
-        JsonNode calm = SimulationTest.run(Scenarios.plan("starved/busy-cores", "events=[]"), Settings.of(1, true), out);
+        JsonNode calm =
+                SimulationTest.run(Scenarios.plan("starved/busy-cores", "events=[]"), Settings.of(1, true), out);
 
         assertThat(afterwards(report, "failed_per_s")).isZero();
-        assertThat(afterwards(report, "packets_per_s")).isPositive().isLessThan(1.25 * afterwards(calm, "packets_per_s"));
+        assertThat(afterwards(report, "packets_per_s"))
+                .isPositive()
+                .isLessThan(1.25 * afterwards(calm, "packets_per_s"));
     }
 
     private static double afterwards(JsonNode report, String name) {
         JsonNode series = report.at("/series/" + name);
-        return IntStream.range((FAULT_ENDS_S + 60) / report.at("/series/interval_s").asInt(), series.size())
+        return IntStream.range(
+                        (FAULT_ENDS_S + 60) / report.at("/series/interval_s").asInt(), series.size())
                 .mapToDouble(i -> series.get(i).asDouble())
                 .average()
                 .orElseThrow();

@@ -1,6 +1,5 @@
 package org.hollowmere.core.netdb.client;
 
-import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.garlic.Readers;
@@ -23,7 +23,6 @@ import org.hollowmere.core.netdb.record.RequestEnvelope;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.netdb.record.ShortRenewals;
-import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.PathConflicts;

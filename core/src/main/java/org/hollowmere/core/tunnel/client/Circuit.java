@@ -1,17 +1,16 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.hollowmere.core.time.RestartTimers;
-import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.RouterId;
-import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.tunnel.cell.BuildRecord;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
 import org.hollowmere.core.tunnel.cell.BuildReply;

@@ -1,6 +1,5 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.hollowmere.core.flow.AdaptiveTimeout;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
@@ -87,7 +87,7 @@ public final class CircuitManager {
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
         lateness = new TunnelLateness(links);
- budget = new BuildBudget(env.timers(), lateness::millis, this::buildsUnderWay);
+        budget = new BuildBudget(env.timers(), lateness::millis, this::buildsUnderWay);
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);

@@ -1,7 +1,7 @@
 package org.hollowmere.core.tunnel.client;
 
-import java.util.function.LongConsumer;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.time.Timers;
@@ -21,7 +21,7 @@ public final class CongestionState {
 
     private final Timers timers;
     private final LongSupplier lateness;
- private final LongConsumer lateReplies;
+    private final LongConsumer lateReplies;
     private long queueDelay;
     private long failedAt;
     private long congestedAt = Long.MIN_VALUE;
@@ -34,7 +34,7 @@ public final class CongestionState {
 
     /** {@code lateness} is that of the router's tunnels, which {@code lateReplies} informs. */
     CongestionState(Timers timers, LongSupplier lateness, LongConsumer lateReplies) {
- this.lateReplies = lateReplies;
+        this.lateReplies = lateReplies;
         this.lateness = lateness;
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.

@@ -1,6 +1,5 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -8,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.hollowmere.core.env.Environment;
-import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.wire.Bytes;

@@ -50,7 +50,8 @@ final class OutageCheck {
     private void check() {
         if (isSilent()) {
             backSince = Timers.NEVER;
-        } else if (backSince != Timers.NEVER && links.answeredAt() >= backSince + HOLD_MILLIS + links.failureDelayMillis()) {
+        } else if (backSince != Timers.NEVER
+                && links.answeredAt() >= backSince + HOLD_MILLIS + links.failureDelayMillis()) {
             suspected = false;
             backSince = Timers.NEVER;
             onOver.run();

@@ -1,13 +1,12 @@
 package org.hollowmere.core.tunnel.relay;
 
-import org.hollowmere.core.flow.AdaptiveTimeout;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Link;
-import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.BuildReply;
 import org.hollowmere.core.tunnel.cell.CellFormat;
@@ -68,7 +67,8 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     void extend(byte[] build, BuildReply accepted, Answerer answerer) {
-        var timeout = new AdaptiveTimeout(relay.timers(), () -> LATE_ROUND_TRIPS * relay.worstDelayMillis(), this::onFarGone);
+        var timeout =
+                new AdaptiveTimeout(relay.timers(), () -> LATE_ROUND_TRIPS * relay.worstDelayMillis(), this::onFarGone);
         timeout.after(ANSWER_WITHIN_MILLIS);
         awaiting = new Awaiting(answerer, accepted, timeout);
         // Only keepalives can show that an inbound tunnel is broken. An outbound one shows it at its next cell.

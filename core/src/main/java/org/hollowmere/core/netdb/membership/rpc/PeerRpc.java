@@ -81,7 +81,7 @@ public class PeerRpc {
                         link,
                         caller,
                         new Parts(MAX_PARTS),
- env.now(),
+                        env.now(),
                         env.timers().after(ANSWER_WITHIN_MILLIS, () -> onTimeout(id))));
         link.send(frame(type, id, question));
     }
