@@ -82,7 +82,6 @@ public final class TunnelRpcClient {
             NetDbReply opened = reply.address.open(env.crypto(), sealed);
             awaited.remove(name);
             margin.onReply(env.now() - reply.expectedAt);
-            tunnels.load().onReply(env.now() - reply.expectedAt);
             reply.listener.accept(opened);
         } catch (Malformed _) {
             // Treated as lost. The caller's timeout handles it.
@@ -210,6 +209,10 @@ public final class TunnelRpcClient {
     void onSilent(long floodfill) {
         tunnels.load().onOverdue();
         silent.put(floodfill, true);
+    }
+
+    void onPublicationAnswered(TunnelPair pair, long sentAt) {
+        tunnels.load().onPublicationAnswered(env.now() - sentAt - pair.expectedMillis());
     }
 
     void onHeard(RouterInfo floodfill) {

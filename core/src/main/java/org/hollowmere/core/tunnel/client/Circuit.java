@@ -10,7 +10,6 @@ import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.RouterId;
-import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.tunnel.cell.BuildRecord;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
 import org.hollowmere.core.tunnel.cell.BuildReply;
@@ -238,7 +237,6 @@ public final class Circuit {
     }
 
     private void onAnswer(byte[] message) {
-        circuits.lateness().onAnswer(circuits.env().now() - startedAt - RestartTimers.BUILD_HEDGE_DELAY);
         try {
             for (int hop = 0; hop < Onion.HOPS; hop++) {
                 BuildReply answer = BuildReply.unwrap(crypto, buildKeys.get(hop), message);
@@ -311,7 +309,7 @@ public final class Circuit {
     }
 
     private void end(TunnelObserver.BuildResult result) {
-        circuits.onBuildEnded(guard, result);
+        circuits.onBuildEnded(this, result);
         builder.onBuildEnded(this, result);
     }
 

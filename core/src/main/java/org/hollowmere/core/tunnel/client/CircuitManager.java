@@ -86,7 +86,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        lateness = new TunnelLateness(links);
+        lateness = new TunnelLateness(this);
         budget = new BuildBudget(env.timers(), lateness::millis, this::buildsUnderWay);
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
@@ -230,8 +230,12 @@ public final class CircuitManager {
         return new AdaptiveTimeout(env.timers(), this::patienceMillis, action);
     }
 
-    TunnelLateness lateness() {
-        return lateness;
+    long latenessMillis() {
+        return links.latenessMillis();
+    }
+
+    long worstDelayMillis() {
+        return links.worstDelayMillis();
     }
 
     private long buildsUnderWay() {
@@ -272,9 +276,10 @@ public final class CircuitManager {
         return circuit;
     }
 
-    void onBuildEnded(Guard guard, TunnelObserver.BuildResult result) {
+    void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
+        lateness.onBuildEnded(circuit, result);
         results.merge(result, 1L, Long::sum);
-        guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
+        circuit.guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
         if (result == TunnelObserver.BuildResult.BUILT) budget.onBuilt();
     }
 

@@ -1,11 +1,10 @@
 package org.hollowmere.core.tunnel.client;
 
 import java.util.Arrays;
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Onion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a destination knows of the network as a whole, from all of its tunnels. It limits nothing: it says when hedging
@@ -20,8 +19,7 @@ public final class CongestionState {
     private static final long FAILURE_MEMORY_MILLIS = 60_000;
 
     private final Timers timers;
-    private final LongSupplier lateness;
-    private final LongConsumer lateReplies;
+    private final @Nullable TunnelLateness lateness;
     private long queueDelay;
     private long failedAt;
     private long congestedAt = Long.MIN_VALUE;
@@ -29,12 +27,10 @@ public final class CongestionState {
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
-        this(timers, () -> 0, _ -> {});
+        this(timers, null);
     }
 
-    /** {@code lateness} is that of the router's tunnels, which {@code lateReplies} informs. */
-    CongestionState(Timers timers, LongSupplier lateness, LongConsumer lateReplies) {
-        this.lateReplies = lateReplies;
+    CongestionState(Timers timers, @Nullable TunnelLateness lateness) {
         this.lateness = lateness;
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.
@@ -42,7 +38,7 @@ public final class CongestionState {
 
     /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. Nobody reports the queue for a processor, so it is taken from the lateness of relays. */
     public long queueDelayMillis() {
-        return Math.max(queueDelay, Onion.HOPS * lateness.getAsLong() / 2);
+        return Math.max(queueDelay, Onion.HOPS * latenessMillis() / 2);
     }
 
     /** Whether to stop hedging, and to retransmit less eagerly. */
@@ -81,9 +77,17 @@ public final class CongestionState {
         if (queuingMillis >= CoDel.TARGET_MILLIS) lateAnswerAt = timers.now();
     }
 
-    /** A floodfill's reply has come, this much later than it would have through empty tunnels. */
-    public void onReply(long lateMillis) {
-        lateReplies.accept(lateMillis);
+    /** A replica has answered a publication, this much later than it would have through empty tunnels. */
+    public void onPublicationAnswered(long lateMillis) {
+        if (lateness != null) lateness.onAnswer(lateMillis);
+    }
+
+    void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
+        if (lateness != null) lateness.onBuildEnded(circuit, result);
+    }
+
+    long latenessMillis() {
+        return lateness == null ? 0 : lateness.millis();
     }
 
     /** A hop has just reported a queue. */
@@ -103,6 +107,6 @@ public final class CongestionState {
 
     /** Whether congestion has been widespread in the last half minute or so. */
     public boolean wasCongested() {
-        return timers.now() < congestedAt + CONGESTION_MEMORY_MILLIS || lateness.getAsLong() > 0;
+        return timers.now() < congestedAt + CONGESTION_MEMORY_MILLIS || latenessMillis() > 0;
     }
 }

@@ -29,6 +29,7 @@ class CongestedRequestsTest {
     private final CongestionState load = new CongestionState(owner.env.timers());
     private final Map<Object, Integer> bytesPosted = new HashMap<>();
     private boolean jammed;
+    private int rounds;
 
     /** The application's tunnels, but they carry nothing, and are as congested as the test says. */
     private final Tunnels tunnels = proxy(Tunnels.class, (_, method, arguments) -> switch (method.getName()) {
@@ -50,6 +51,20 @@ class CongestedRequestsTest {
     @Test
     void aPublicationSendsOnlyAFewRequestsIntoJammedTunnels() {
         jammed = true;
+        startPublishing();
+        network.run(500);
+        assertThat(bytesPosted).hasSize(3);
+    }
+
+    @Test
+    void amongQueuesAnUnansweredPublicationIsRepeatedHardlyMoreOftenThanItIsRenewed() {
+        load.setQueueDelays(300, 300, 300, 300);
+        startPublishing();
+        network.run(10 * Publisher.RENEW_EVERY_MILLIS);
+        assertThat(rounds).isBetween(10, 13);
+    }
+
+    private void startPublishing() {
         var subject = new Publisher.Subject(
                 app.keys, app.destination().address(), 1, () -> app.leaseSet().preKey(), tunnels);
         new Publisher(
