@@ -19,12 +19,14 @@ final class Lateness {
 
     private static final long ROUND_MILLIS = 500;
     private static final long FADES_IN_MILLIS = 8_000;
+    private static final long RECENT_MILLIS = 60_000;
     private static final int MIN_VOTES = 3;
     private static final int MAX_VOTES = 64;
 
     private final Timers timers;
     private final ObjectIntHashMap<SubnetShare> votes = new ObjectIntHashMap<>();
     private long countedAt;
+    private long lateAt = Long.MIN_VALUE;
     private int lastMedian;
     private int millis;
 
@@ -36,6 +38,11 @@ final class Lateness {
     /** By how much a typical round trip is too long, or 0 if that is too little to matter. */
     int millis() {
         return timers.now() < countedAt + FADES_IN_MILLIS ? millis : 0;
+    }
+
+    /** Whether most neighbours have been late in the last minute. */
+    boolean wasRecent() {
+        return timers.now() < lateAt + RECENT_MILLIS;
     }
 
     void onAnswer(SubnetShare from, int lateMillis) {
@@ -50,6 +57,7 @@ final class Lateness {
         int lasting = Math.min(median, lastMedian);
         int next = (int) Math.max(lasting, millis - millis * lasted / FADES_IN_MILLIS);
         millis = next < (millis() == 0 ? BEGINS_AT_MILLIS : ENDS_AT_MILLIS) ? 0 : next;
+        if (millis > 0) lateAt = timers.now();
         lastMedian = median;
         countedAt = timers.now();
         votes.clear();

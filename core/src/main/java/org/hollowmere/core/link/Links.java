@@ -266,9 +266,13 @@ public final class Links {
         return context.lineDelay().patienceMillis();
     }
 
-    /** By how much most neighbours' answers are late, up to 2 s, or 0 if they are in time. Whoever is late should do less. */
+    /**
+     * By how much relays' answers are late, up to 4 s, or 0. Whoever is late should do less. Only most neighbours can begin
+     * that. The busiest few then decide it for up to a minute, since they recover last, and most tunnels pass one of them.
+     */
     public long latenessMillis() {
-        return context.lateness().millis();
+        Lateness most = context.lateness();
+        return most.wasRecent() ? Math.max(most.millis(), context.slow().worstMillis()) : 0;
     }
 
     /**
@@ -276,7 +280,7 @@ public final class Links {
      * time. Whoever would take silence for death must wait several times that much longer.
      */
     public long worstDelayMillis() {
-        return Math.max(2 * latenessMillis(), context.slow().worstMillis());
+        return Math.max(2L * context.lateness().millis(), context.slow().worstMillis());
     }
 
     /** About how much longer than usual a link that we dialled takes to fail just now. */

@@ -34,6 +34,19 @@ class LatenessTest {
     }
 
     @Test
+    void theLastFewToRecoverProlongItByAMinuteAtMost() {
+        talk(2_000);
+        delay(6, 800);
+        talk(4_000);
+        delay(4, 0);
+
+        talk(30_000);
+        assertThat(router.links.latenessMillis()).isPositive();
+        talk(40_000);
+        assertThat(router.links.latenessMillis()).isZero();
+    }
+
+    @Test
     void deadNeighboursDoNotCauseIt() {
         talk(2_000);
         delay(4, 60_000);

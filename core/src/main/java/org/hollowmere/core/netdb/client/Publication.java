@@ -308,7 +308,6 @@ public final class Publication {
         timeout.after(pair.expectedMillis() + margin);
         tunnelRpc.awaitReply(pair, replyTo, reply -> {
             timeout.cancel();
-            tunnelRpc.onPublicationAnswered(pair, sentAt);
             replica.answeredAt = env.now();
             answeredTurn = Math.max(answeredTurn, round);
             onReply(replica, version, reply);

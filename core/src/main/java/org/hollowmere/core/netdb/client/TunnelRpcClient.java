@@ -211,10 +211,6 @@ public final class TunnelRpcClient {
         silent.put(floodfill, true);
     }
 
-    void onPublicationAnswered(TunnelPair pair, long sentAt) {
-        tunnels.load().onPublicationAnswered(env.now() - sentAt - pair.expectedMillis());
-    }
-
     void onHeard(RouterInfo floodfill) {
         silent.remove(floodfill.id().revealPrefix());
     }

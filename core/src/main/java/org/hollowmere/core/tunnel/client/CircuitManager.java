@@ -57,7 +57,6 @@ public final class CircuitManager {
     private final Links links;
     private final ExpiringMap<Endpoint, Boolean> unsafeWitnesses;
     private long suspectedAt = Long.MIN_VALUE;
-    private final TunnelLateness lateness;
     private final BuildBudget budget;
     private final BuildPriority priority;
     private final Reputation reputation;
@@ -86,8 +85,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        lateness = new TunnelLateness(this);
-        budget = new BuildBudget(env.timers(), lateness::millis, this::buildsUnderWay);
+        budget = new BuildBudget(env.timers(), links::latenessMillis, this::buildsUnderWay);
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);
@@ -234,10 +232,6 @@ public final class CircuitManager {
         return links.latenessMillis();
     }
 
-    long worstDelayMillis() {
-        return links.worstDelayMillis();
-    }
-
     private long buildsUnderWay() {
         return all.stream().filter(Circuit::isBuilding).count();
     }
@@ -276,10 +270,9 @@ public final class CircuitManager {
         return circuit;
     }
 
-    void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
-        lateness.onBuildEnded(circuit, result);
+    void onBuildEnded(Guard guard, TunnelObserver.BuildResult result) {
         results.merge(result, 1L, Long::sum);
-        circuit.guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
+        guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
         if (result == TunnelObserver.BuildResult.BUILT) budget.onBuilt();
     }
 

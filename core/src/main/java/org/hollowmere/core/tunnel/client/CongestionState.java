@@ -1,10 +1,10 @@
 package org.hollowmere.core.tunnel.client;
 
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Onion;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a destination knows of the network as a whole, from all of its tunnels. It limits nothing: it says when hedging
@@ -19,7 +19,7 @@ public final class CongestionState {
     private static final long FAILURE_MEMORY_MILLIS = 60_000;
 
     private final Timers timers;
-    private final @Nullable TunnelLateness lateness;
+    private final LongSupplier lateness;
     private long queueDelay;
     private long failedAt;
     private long congestedAt = Long.MIN_VALUE;
@@ -27,18 +27,19 @@ public final class CongestionState {
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
-        this(timers, null);
+        this(timers, () -> 0);
     }
 
-    CongestionState(Timers timers, @Nullable TunnelLateness lateness) {
+    /** {@code lateness} is that of the router's links. */
+    CongestionState(Timers timers, LongSupplier lateness) {
         this.lateness = lateness;
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.
     }
 
-    /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. Nobody reports the queue for a processor, so it is taken from the lateness of relays. */
+    /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. Nobody reports the queue for a processor, so it is taken from the lateness of links. */
     public long queueDelayMillis() {
-        return Math.max(queueDelay, Onion.HOPS * latenessMillis() / 2);
+        return Math.max(queueDelay, Onion.HOPS * lateness.getAsLong() / 2);
     }
 
     /** Whether to stop hedging, and to retransmit less eagerly. */
@@ -77,19 +78,6 @@ public final class CongestionState {
         if (queuingMillis >= CoDel.TARGET_MILLIS) lateAnswerAt = timers.now();
     }
 
-    /** A replica has answered a publication, this much later than it would have through empty tunnels. */
-    public void onPublicationAnswered(long lateMillis) {
-        if (lateness != null) lateness.onAnswer(lateMillis);
-    }
-
-    void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
-        if (lateness != null) lateness.onBuildEnded(circuit, result);
-    }
-
-    long latenessMillis() {
-        return lateness == null ? 0 : lateness.millis();
-    }
-
     /** A hop has just reported a queue. */
     public void onCongestion() {
         if (queueDelay > 0) congestedAt = timers.now();
@@ -107,6 +95,6 @@ public final class CongestionState {
 
     /** Whether congestion has been widespread in the last half minute or so. */
     public boolean wasCongested() {
-        return timers.now() < congestedAt + CONGESTION_MEMORY_MILLIS || latenessMillis() > 0;
+        return timers.now() < congestedAt + CONGESTION_MEMORY_MILLIS || lateness.getAsLong() > 0;
     }
 }
