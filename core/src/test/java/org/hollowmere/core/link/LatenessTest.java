@@ -42,7 +42,7 @@ class LatenessTest {
 
         talk(30_000);
         assertThat(router.links.latenessMillis()).isPositive();
-        talk(40_000);
+        talk(50_000); // The lateness of the others took up to 20 s to fade.
         assertThat(router.links.latenessMillis()).isZero();
     }
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class RebuildStormTest {
@@ -25,6 +27,21 @@ class RebuildStormTest {
         assertThat(afterwards(report, "packets_per_s"))
                 .isPositive()
                 .isLessThan(1.25 * afterwards(calm, "packets_per_s"));
+    }
+
+    @Test
+    @ExpectedToFail("a destination that hears nothing has no rate to refuse by: starved-routers-accept-and-time-out")
+    void withAThirdOfTheCpuThatTheyNeedTheyRefuseMoreThanTheyLetTimeOut(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "starved/busy-cores",
+                "routers=30",
+                "duration_s=130",
+                "events=[{\"at_s\": 10, \"kind\": \"starve\", \"for_s\": 180, \"cores_left\": 0.14}]");
+
+        JsonNode messages = SimulationTest.run(plan, Settings.of(1, true), out).at("/messages");
+
+        assertThat(messages.at("/failed_by_reason/timeout").asLong())
+                .isLessThanOrEqualTo(messages.at("/failed").asLong() / 2);
     }
 
     private static double afterwards(JsonNode report, String name) {
