@@ -208,6 +208,26 @@ class AdministrationTest {
     }
 
     @Test
+    void aHostThatHasASuccessorIsNotReplacedOverItsHead(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 3, 30, TODAY);
+        stick.replaceHost("2", Leaving.RETIRED);
+        assertThatThrownBy(() -> stick.replaceHost("2", Leaving.SEIZED)).hasMessageContaining("successor, host 4");
+        assertThat(stick.replaceHost("4", Leaving.SEIZED)).isEqualTo(5);
+    }
+
+    @Test
+    void cancellingNeverMakesAHeldSeatLookVacant(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 3, 30, TODAY);
+        stick.replaceHost("2", Leaving.RETIRED);
+        // As a file of bac96f4a is read.
+        new RosterFile(stick.roster(), stick.file().hosts().without(it -> it.number() == 2), Optional.empty(), 0)
+                .write(stick.folder().roster());
+
+        assertThatThrownBy(() -> Administration.open(folder, TODAY).cancelReplacement("4"))
+                .hasMessageContaining("does not know which host");
+    }
+
+    @Test
     void aDamagedHostKeyIsReportedAndStopsNothing(@TempDir Path folder) throws Exception {
         Administration stick = Administration.create(folder, "The Courier", 2, 30, TODAY);
         Files.writeString(stick.folder().hostKey(2), "junk");

@@ -338,6 +338,20 @@ class PublicationTest {
     }
 
     @Test
+    void aThirdHostThatIsSeizedBeforeItStartsGetsNoSeat(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            int seized = newsroom.admin.addHost();
+            int successor = newsroom.admin.replaceHost("3", Leaving.SEIZED);
+            newsroom.publish();
+            assertThat(newsroom.host(1).store().standing().view().hosts())
+                    .contains(newsroom.key(successor).address());
+
+            newsroom.start(seized);
+            newsroom.awaitState(seized, Standing.State.OUSTED);
+        }
+    }
+
+    @Test
     void aSeizedHostThatLetsNobodyCatchUpCanBeForcedOut(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.tamper(

@@ -161,15 +161,24 @@ final class MailHostsCommand {
             // journal/decisions/mailboxes-on-the-store.md.
             @Option(names = "--seized", description = "The old host may be in other hands, so copy nothing from it.")
                     boolean seized,
-            @Option(names = "--cancel", description = "Delete the key that was made for this seat, and never started.")
+            @Option(
+                            names = "--cancel",
+                            description =
+                                    "Delete the key that was made for this seat, if the hosts say that it was never started.")
                     boolean cancel,
+            @Mixin JoinOptions join,
             @Mixin Output output)
             throws Problem {
         if (seat < 1 || seat > Seating.SEATS)
             throw new Problem("There is no seat " + seat + ".", "The seats are 1, 2 and 3.");
         if (cancel) {
             if (seized) throw new Problem("--cancel does not go with --seized.", "Nothing was changed.");
-            Path deleted = GroupFolder.open(folder).cancelReplacement(seat - 1);
+            GroupFolder group = GroupFolder.open(folder);
+            Path deleted = online(
+                    group,
+                    join,
+                    operator -> group.cancelReplacement(
+                            seat - 1, operator.status(STATUS_LIMIT).quorum()));
             output.show(
                     Json.object("ok", true),
                     deleted + " is deleted. Delete any copy of it too, since starting it could still replace a host.");

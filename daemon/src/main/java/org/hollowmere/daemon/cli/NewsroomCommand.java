@@ -137,8 +137,10 @@ final class NewsroomCommand {
         if (cancel) {
             if (seized || lost)
                 throw new Problem("--cancel goes with neither --seized nor --lost.", "Nothing was changed.");
-            change(admin -> System.out.println("The key of host " + admin.cancelReplacement(host)
-                    + " is deleted. Delete any copy of it too, since starting it could still replace a host."));
+            change(
+                    admin -> System.out.println(
+                            "The key of host " + admin.cancelReplacement(host)
+                                    + " is deleted. Delete any copy of it too, since starting it could still replace a host. If it has been started already, its host keeps the place, as `publish` will show."));
             return;
         }
         Administration.Leaving how = seized

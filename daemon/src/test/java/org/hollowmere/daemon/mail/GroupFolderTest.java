@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.daemon.mail.hosts.GroupFolder;
 import org.hollowmere.daemon.mail.hosts.MailPolicy;
@@ -17,10 +18,12 @@ import org.hollowmere.store.FakeGroup;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.client.Operator;
+import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.HostedStore;
+import org.hollowmere.store.protocol.Standing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -89,8 +92,11 @@ class GroupFolderTest {
 
         assertThat(key(group.replace(2, true)).view().hosts()).contains(healthy);
         assertThat(hostsInANewToken(folder).hosts()).contains(healthy);
-        assertThatThrownBy(() -> group.cancelReplacement(2)).hasMessageContaining("No unused key");
-        assertThat(group.cancelReplacement(1)).isEqualTo(unused).doesNotExist();
+        assertThatThrownBy(() -> group.cancelReplacement(2, showing(hostsInANewToken(folder))))
+                .hasMessageContaining("No unused key");
+        assertThat(group.cancelReplacement(1, showing(hostsInANewToken(folder))))
+                .isEqualTo(unused)
+                .doesNotExist();
         assertThat(group.replace(2, false)).hasFileName("host-6.key");
     }
 
@@ -155,6 +161,25 @@ class GroupFolderTest {
         GroupFolder group = GroupFolder.open(folder);
         assertThat(group.seatings()).map(Seating::number).containsExactly(1, 2, 5);
         assertThat(group.seats().waiting()).map(Seating::number).containsExactly(4);
+    }
+
+    @Test
+    void aKeyThatHasBeenStartedCannotBeCancelled(@TempDir Path folder) throws Exception {
+        GroupFolder group = GroupFolder.create(folder);
+        Path started = group.replace(1, false);
+
+        assertThatThrownBy(() -> group.cancelReplacement(1, new Quorum(Map.of(), Map.of())))
+                .hasMessageContaining("No host answers");
+        assertThatThrownBy(() -> group.cancelReplacement(1, showing(key(started).view())))
+                .hasMessageContaining("No unused key");
+        assertThat(started).exists();
+        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("not known to serve");
+    }
+
+    private static Quorum showing(View view) {
+        return new Quorum(
+                Map.of(view.hosts().getFirst(), new Standing(view, Standing.State.SERVING, 0, false, true, 0)),
+                Map.of());
     }
 
     private static GroupFolder backUp(Path root) throws Exception {

@@ -194,6 +194,14 @@ public final class Administration {
     /** Returns the new host's number. It is higher than any before, so an old key is never mistaken for a new. */
     public int replaceHost(String label, Leaving how) throws Problem {
         Seating leaving = host(label);
+        for (Seating successor : file.hosts().waiting()) {
+            if (!successor.formers().contains(leaving.host())) continue;
+            throw new Problem(
+                    "Host %s has been given a successor, host %s, which this would replace too."
+                            .formatted(label, file.label(successor)),
+                    "Nothing was changed. If that is what you want, as when its key was never started, run this command for host %s."
+                            .formatted(file.label(successor)));
+        }
         if (how == Leaving.RETIRED)
             checkNoNewcomerBeside(leaving.seat(), " If host " + label + " is gone for good too, add --lost.");
         int number = seat(leaving.seat(), how == Leaving.SEIZED);
@@ -208,7 +216,13 @@ public final class Administration {
                 .orElseThrow(
                         () -> new Problem(
                                 "No unused key waits for the place of host " + label + ".",
-                                "Nothing was changed. A host that has started, or that succeeds a seized one, can only be replaced."));
+                                "Nothing was changed. A host that has started, or that succeeds a seized one, can only be replaced. If it is neither, `publish` first."));
+        // A file of bac96f4a has only the new seating, so without that the seat would look vacant.
+        if (file.hosts().held().isVacant(unused.seat()) && !unused.formers().isEmpty()) {
+            throw new Problem(
+                    "This folder does not know which host has that place now.",
+                    "Nothing was changed. Run `hollowmere newsroom publish`, bring the file `roster` back here, and try again.");
+        }
         folder.deleteHostKey(unused);
         file = file.with(file.hosts().without(unused::equals));
         sign(List.of());

@@ -15,11 +15,12 @@ public final class Introductions {
     private Introductions() {}
 
     public static void make(GroupClient group, Seats seats) throws InterruptedIOException {
-        // A seating with formers is in force already, and one for a vacant seat waits for its host.
+        // A seating with formers is in force already, and a group's first third host takes its seat when it starts.
         group.learn(View.of(
                 seats.held().group(),
                 seats.held().seatings().stream()
-                        .filter(it -> it.formers().isEmpty() && !group.view().isVacant(it.seat()))
+                        .filter(it -> it.formers().isEmpty()
+                                && (it.rank() > 0 || !group.view().isVacant(it.seat())))
                         .toList()));
         greetWaitingHosts(group, seats);
     }

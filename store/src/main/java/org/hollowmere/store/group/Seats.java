@@ -145,8 +145,9 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
     public Seats learn(View shown, Predicate<Address> hasCaughtUp) {
         if (shown.runs().size() < 2) return this;
         // A group can begin without its third host, whose seating then waits like any other.
-        List<Seating> unseated =
-                held.seatings().stream().filter(it -> shown.isVacant(it.seat())).toList();
+        List<Seating> unseated = held.seatings().stream()
+                .filter(it -> it.rank() == 0 && shown.isVacant(it.seat()))
+                .toList();
         var behind = new ArrayList<>(unseated);
         for (Seating each : newcomers) {
             if (!hasCaughtUp.test(each.host()) && !shown.formers().contains(each.host())) behind.add(each);

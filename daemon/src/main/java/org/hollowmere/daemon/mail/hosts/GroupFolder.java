@@ -24,6 +24,7 @@ import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Introductions;
 import org.hollowmere.store.client.Operator;
+import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.KeyFiles;
 import org.hollowmere.store.group.Run;
@@ -35,6 +36,7 @@ import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.rpc.RpcTransport;
 
@@ -242,7 +244,12 @@ public final class GroupFolder {
     }
 
     /** Forgets the key that was made for a seat and never started. Returns its file, which is deleted. */
-    public Path cancelReplacement(int seat) throws Problem {
+    public Path cancelReplacement(int seat, Quorum hosts) throws Problem {
+        if (hosts.standings().isEmpty())
+            throw new Problem(
+                    "No host answers, so it is not known whether that key has been started.",
+                    "Nothing was changed. Start the hosts, and try again.");
+        for (Standing host : hosts.standings().values()) learn(host.view(), _ -> false);
         Seating unused = seats.unused(seat)
                 .orElseThrow(
                         () -> new Problem(
