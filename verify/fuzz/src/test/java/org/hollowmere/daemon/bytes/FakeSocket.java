@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketOption;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.spi.SelectorProvider;
@@ -124,11 +125,11 @@ public final class FakeSocket extends SocketChannel {
 
     @Override
     public SocketAddress getRemoteAddress() {
-        throw new UnsupportedOperationException();
+        return UnixDomainSocketAddress.of("");
     }
 
     @Override
     public SocketAddress getLocalAddress() {
-        throw new UnsupportedOperationException();
+        return UnixDomainSocketAddress.of("");
     }
 }
