@@ -5,7 +5,7 @@
     Test: ShownContentTest.textBehindAWhiteShapeIsAskedAbout
     Found by: a model mending the cleaner, at bac96f4a
 
-**How it shows.** Words that lie behind a picture, or a shape that is not black, are in the copy as they are in the original, and the source is not asked. So are words in nearly the colour of their background, or in that colour on a slide.
+**How it shows.** Words that lie behind a picture, or a shape that is not black, are in the copy as they are in the original, and the source is not asked. So are words in nearly the colour of their background, or in that colour in a shape or on a slide that has pictures or fills.
 
 **Cause.** What covers what is known only once a page is laid out.
 

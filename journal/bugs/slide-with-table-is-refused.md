@@ -9,8 +9,8 @@
 
 **Cause.** A preview was taken for content.
 
-**Fix.** A picture that follows a table or an object in its frame only stands in for it, and is dropped. Formulas, a chart with a name of its own, form controls, pivot tables and a workbook's tracked changes were refused too, and no longer are.
+**Fix.** A picture that follows a table or an object in its frame only stands in for it, and is dropped. Formulas, a chart with a name of its own, form controls, pivot tables and a workbook's tracked changes were refused too, and no longer are. Nor are four of LibreOffice's templates, whose PNGs lack their last chunk.
 
-**What is left.** A .docx with an embedded sheet is held back, with the cause named: what it shows is an EMF picture, for which there is no cleaner. Comments hold a file back, as before.
+**What is left.** A .docx with an embedded sheet is held back, with the cause named: what it shows is an EMF picture, for which there is no cleaner. So is any file with a WMF. Comments hold a file back, as before.
 
 **Cost.** A program that cannot draw a slide's table has no picture of it.

@@ -186,3 +186,21 @@ def white_on_blue(doc: Document) -> None:
 def cropped_image(doc: Document) -> None:
     image(doc)
     sheet(doc).DrawPage.getByIndex(0).GraphicCrop = struct("text.GraphicCrop", 0, 300, 0, 0)
+
+
+@case(asks="cells that are hidden")
+def value_under_merged_cells(doc: Document) -> None:
+    cells(doc, "A2:B2").merge(True)
+
+
+@case()
+def merged_cells(doc: Document) -> None:
+    cells(doc, "B1:C1").merge(True)
+
+
+@case(asks="colour of its background")
+def white_word(doc: Document) -> None:
+    word = cells(doc, "A2").createTextCursor()
+    word.gotoEnd(False)
+    word.goLeft(3, True)
+    word.CharColor = 0xFFFFFF

@@ -61,6 +61,10 @@ def shapes(doc: Document) -> None:
 
 @case(held="comments")
 def comment(doc: Document) -> None:
+    """In a document that has no window, since with one LibreOffice now and then crashes here."""
+    doc.close()
+    doc.model = doc.office.service("presentation.PresentationDocument")
+    doc.model.initNew()
     assign(slide(doc).createAndInsertAnnotation(), Author=LAST_NAME).TextRange.String = "Who signed?"
 
 
@@ -138,3 +142,19 @@ def text_beside_the_slide(doc: Document) -> None:
 @case(asks="black shape")
 def covered_text(doc: Document) -> None:
     doc.shape(slide(doc), "Rectangle", FillColor=0)
+
+
+@case(asks="colour of its background")
+def white_text(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String=SECRET, CharColor=0xFFFFFF)
+
+
+@case()
+def white_on_blue(doc: Document) -> None:
+    doc.shape(slide(doc), "Rectangle", String="Urgent", CharColor=0xFFFFFF, FillColor=0x000080)
+
+
+@case()
+def unused_master(doc: Document) -> None:
+    doc.shape(slide(doc).MasterPage, "Text", String="Confidential")
+    doc.shape(doc.model.MasterPages.insertNewByIndex(1), "Text", String=SECRET)

@@ -274,7 +274,7 @@ def conditional_text(doc: Document) -> None:
 @case()
 def input_fields(doc: Document) -> None:
     field(doc, "Input", Content="twice")
-    field(doc, "DropDown", Items=("all", "some"), SelectedItem="all")
+    field(doc, "DropDown", Items=(SECRET, "all"), SelectedItem="all")
     field(doc, "JumpEdit", PlaceHolder="when")
 
 
@@ -482,3 +482,48 @@ def deleted_in_header_note_and_cell(doc: Document) -> None:
         cursor = place.createTextCursorByRange(place.Start)
         cursor.goRight(len(SECRET), True)
         cursor.String = ""
+
+
+@case()
+def deleted_row_above_a_sum(doc: Document) -> None:
+    rows = grid(doc, (SECRET, ""), ("Bribe", ""), ("Fee", ""), ("Tax", ""), ("Both", ""))
+    for cell, value in ("B2", 100), ("B3", 20), ("B4", 3):
+        rows.getCellByName(cell).Value = value
+    rows.getCellByName("B5").Formula = "<B2>+<B3>"
+    tracked(doc, rows.getCellByName("A1").Start, "DeleteRows")
+
+
+@case(asks="draw on a deleted row")
+def deleted_row_in_a_sum(doc: Document) -> None:
+    rows = grid(doc, ("Bribe", "100"), ("Fee", "20"), ("All", ""))
+    rows.getCellByName("B3").Formula = "sum <B1:B2>"
+    tracked(doc, rows.getCellByName("A2").Start, "DeleteRows")
+
+
+@case()
+def deleted_row_of_a_merged_cell(doc: Document) -> None:
+    rows = grid(doc, ("Ann", "Guilty"), ("Bob", ""), ("Cy", "Cleared"))
+    merged = rows.createCursorByCellName("B1")
+    merged.goDown(1, True)
+    merged.mergeRange()
+    tracked(doc, rows.getCellByName("A2").Start, "DeleteRows")
+
+
+@case("odt")
+def variable_in_a_formula(doc: Document) -> None:
+    doc.make("text.fieldmaster.User", Name="Rate", IsExpression=True, Content="50", Value=50)
+    grid(doc, ("Due", "")).getCellByName("B1").Formula = "3*rate"
+
+
+@case()
+def header_of_unused_default_page(doc: Document) -> None:
+    page(doc, HeaderIsOn=True).HeaderText.String = SECRET
+    page(doc, "Landscape", HeaderIsOn=True).HeaderText.String = "Minutes"
+    at(doc, 1).PageDescName = "Landscape"
+
+
+@case(asks="pages that it does not have")
+def header_of_absent_pages(doc: Document) -> None:
+    page(doc, HeaderIsOn=True, FirstIsShared=False).HeaderText.String = SECRET
+    page(doc).HeaderTextFirst.String = "Minutes"
+    doc.save(doc.office.folder / "counted.odt")  # Without a window, nothing else counts its pages.

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import javax.imageio.ImageIO;
 import org.hollowmere.newsroom.attachment.cleaning.Verdict;
@@ -185,6 +186,14 @@ class PicturesTest {
     }
 
     /** A length of -12 made a chunk of no bytes, which was read again without end. */
+    @Test
+    void aPngMayLackItsEndButNoneOfItsPixels() throws IOException {
+        byte[] png = made(folder, CORNERS + "a.png", "a.png");
+        assertThat(screen(Arrays.copyOf(png, png.length - 12)).verdict()).isEqualTo(Verdict.CLEANED);
+        int amidPixels = new String(png, ISO_8859_1).indexOf("IDAT") + 9;
+        assertThat(screen(Arrays.copyOf(png, amidPixels)).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
     @Test
     void aPngWithANegativeLengthIsRefused() throws IOException {
         byte[] png = made(folder, CORNERS + "a.png", "a.png");

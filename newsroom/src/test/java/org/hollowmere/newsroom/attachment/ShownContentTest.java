@@ -152,6 +152,13 @@ class ShownContentTest {
     }
 
     @Test
+    void aFormKeepsItsDate() throws IOException {
+        String form =
+                "<form:date xmlns:form='urn:oasis:names:tc:opendocument:xmlns:form:1.0' form:current-value='2021-03-14'/>";
+        assertThat(cleaned(odt(form))).contains("2021-03-14");
+    }
+
+    @Test
     void aHiddenSheetStaysAndItsOwnerIsAsked() throws IOException {
         byte[] workbook = xlsx(
                 "<sheet name='Bribes' state='veryHidden' r:id='worksheets/sheet1.xml'/>",

@@ -11,10 +11,13 @@ enum Hidden {
     UNKNOWN_MEMBERS,
     /** LibreOffice saves a deleted formula or frame to a Word document without the mark of its deletion. */
     AMID_DELETED,
+    STALE_SUMS,
     SHEETS,
     /** Rows and columns that are hidden or filtered out. */
     CELLS,
     TEXT,
+    /** Those of later pages, in a document of one. */
+    HEADERS,
     SLIDES,
     NOTES,
     SHAPES,

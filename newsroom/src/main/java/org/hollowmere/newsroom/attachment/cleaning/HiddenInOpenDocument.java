@@ -26,6 +26,11 @@ final class HiddenInOpenDocument implements XmlWalk {
     private static final String BEHIND = "colour behind";
 
     private final Cleaning cleaning;
+    private final boolean hasOnePage;
+    private final WhiteOnSlides white = new WhiteOnSlides();
+
+    /** The words of the last header or footer that is not only for a first page. */
+    private final StringBuilder margin = new StringBuilder();
 
     /** All the attributes of each style and of its properties. */
     private final Map<String, Map<String, String>> styles = new HashMap<>();
@@ -44,12 +49,13 @@ final class HiddenInOpenDocument implements XmlWalk {
     private int column;
     private boolean cellHasText;
 
-    private HiddenInOpenDocument(Cleaning cleaning) {
+    private HiddenInOpenDocument(boolean hasOnePage, Cleaning cleaning) {
+        this.hasOnePage = hasOnePage;
         this.cleaning = cleaning;
     }
 
-    static void find(Map<String, byte[]> copy, Cleaning cleaning) throws XMLStreamException {
-        var search = new HiddenInOpenDocument(cleaning);
+    static void find(Map<String, byte[]> copy, boolean hasOnePage, Cleaning cleaning) throws XMLStreamException {
+        var search = new HiddenInOpenDocument(hasOnePage, cleaning);
         for (String name : List.of("styles.xml", "content.xml")) {
             byte[] part = copy.get(name);
             if (part != null) search.walk(part);
@@ -86,6 +92,15 @@ final class HiddenInOpenDocument implements XmlWalk {
                         new Rectangle2D.Double(
                                 0, 0, millimetres(tag.get("page-width")), millimetres(tag.get("page-height"))));
             case "master-page" -> layouts.put(tag.get("name"), tag.get("page-layout-name"));
+            case "header", "footer" -> margin.setLength(0);
+            case "header-left", "footer-left" -> hideIf(hasOnePage, tag, Hidden.HEADERS);
+            case "header-first", "footer-first" -> {
+                if (hasOnePage
+                        && !tag.get("display").equals("false")
+                        && margin.codePoints().anyMatch(Character::isLetter)) {
+                    cleaning.ask(Hidden.HEADERS, margin.toString());
+                }
+            }
             case "table" -> {
                 columns.clear();
                 column = 0;
@@ -116,12 +131,20 @@ final class HiddenInOpenDocument implements XmlWalk {
             }
         }
         if (tag.isBelow("page") && isOffSlide(tag)) cleaning.ask(Hidden.SHAPES, "");
+        String fill = property(style, "fill");
+        boolean filled = !fill.isEmpty()
+                && !fill.equals("none")
+                && !(fill + property(style, "fill-color")).equals("solid#ffffff");
+        if (filled || tag.name().equals("image") || tag.name().equals("table"))
+            white.onBackdrop(tag.isWithin("master-page"));
         if (!style.isEmpty()) applyStyle(tag, style);
     }
 
     @Override
     public void text(Tag tag, String text) {
         cellHasText = true;
+        if (tag.isWithin("header") || tag.isWithin("footer")) margin.append(text);
+        if (tag.isWithin("page") && tag.inherited(LETTERS).equalsIgnoreCase("#ffffff")) white.onWhite(text);
         String hidden = tag.inherited(HIDDEN_AS);
         String behind = tag.inherited(BEHIND);
         if (!hidden.isEmpty()) {
@@ -134,6 +157,7 @@ final class HiddenInOpenDocument implements XmlWalk {
     /** A cell's format may print nothing of its value. */
     @Override
     public void end(Tag tag) {
+        if (tag.name().equals("page")) white.endSlide(cleaning);
         if (!tag.name().equals("table-cell") || cellHasText) return;
         String value = tag.get("value") + tag.get("string-value") + tag.get("date-value");
         if (!value.isBlank() && !value.equals("0")) cleaning.ask(Hidden.TEXT, value);

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.w3c.dom.Element;
@@ -22,6 +24,16 @@ final class HiddenInOpenXml implements XmlWalk {
     private final BitSet hiddenColumns = new BitSet();
     private final Rectangle2D slide = new Rectangle2D.Double();
     private final Point2D corner = new Point2D.Double();
+    private final WhiteOnSlides white = new WhiteOnSlides();
+    private final BitSet filledStyles = new BitSet();
+    private final BitSet partlyWhiteStrings = new BitSet();
+
+    /** The columns that have a value, by row. A sheet lists its merged cells only at its end. */
+    private final NavigableMap<Integer, BitSet> values = new TreeMap<>();
+
+    private int strings;
+    private int row;
+    private boolean inWhiteRun;
     private boolean inHiddenRow;
     private int column;
 
@@ -45,10 +57,17 @@ final class HiddenInOpenXml implements XmlWalk {
 
     @Override
     public void start(Tag tag) {
+        noteColour(tag);
         switch (tag.name()) {
             case "sheet" -> askIf(tag.get("state").matches("hidden|veryHidden"), Hidden.SHEETS, tag.get("name"));
             case "scenario" -> cleaning.ask(Hidden.SHEETS, tag.get("name"));
-            case "worksheet" -> hiddenColumns.clear();
+            case "worksheet" -> {
+                hiddenColumns.clear();
+                values.clear();
+                row = 0;
+            }
+            case "si" -> strings++;
+            case "mergeCell" -> askIf(coversValue(tag.get("ref").split(":", -1)), Hidden.CELLS, tag.get("ref"));
             case "col" -> {
                 if (isHidden(tag, "width"))
                     hiddenColumns.set(tag.number("min", 1), Math.min(tag.number("max", 1), MAX_COLUMNS) + 1);
@@ -56,14 +75,9 @@ final class HiddenInOpenXml implements XmlWalk {
             case "row" -> {
                 inHiddenRow = isHidden(tag, "ht");
                 column = 0;
+                row = tag.number("r", row + 1);
             }
-            case "c" ->
-                column = tag.get("r").isEmpty()
-                        ? column + 1
-                        : tag.get("r")
-                                .chars()
-                                .takeWhile(Character::isUpperCase)
-                                .reduce(0, (sum, letter) -> 26 * sum + letter - '@');
+            case "c" -> column = tag.get("r").isEmpty() ? column + 1 : columnOf(tag.get("r"));
             case "sld" -> askIf(tag.get("show").matches("0|false"), Hidden.SLIDES, "");
             case "cNvPr", "docPr" -> askIf(tag.isOn("hidden"), Hidden.SHAPES, "");
             case "shape", "rect" -> askIf(tag.get("style").contains("visibility:hidden"), Hidden.SHAPES, "");
@@ -100,12 +114,63 @@ final class HiddenInOpenXml implements XmlWalk {
     public void text(Tag tag, String text) {
         if (tag.isWithin("c") && tag.isWithin("sheetData")) {
             askIf(inHiddenRow || hiddenColumns.get(column), Hidden.CELLS, tag.inherited("r"));
+            values.computeIfAbsent(row, _ -> new BitSet()).set(column);
             String style = tag.inherited("s");
+            boolean partlyWhite = inWhiteRun
+                    || (tag.name().equals("v")
+                            && tag.inherited("t").equals("s")
+                            && partlyWhiteStrings.get(Integer.parseInt(text.strip())));
+            askIf(partlyWhite && !filledStyles.get(Integer.parseInt("0" + style)), Hidden.TEXT, tag.inherited("r"));
             askIf(!style.isEmpty() && blankStyles.get(Integer.parseInt(style)), Hidden.TEXT, tag.inherited("r"));
         } else {
+            if (inWhiteRun && tag.isWithin("si")) partlyWhiteStrings.set(strings - 1);
+            if (inWhiteRun && tag.isWithin("sld")) white.onWhite(text);
             // The number of its slide is a field, and not a run.
             askIf(tag.isWithin("notes") && tag.isWithin("r"), Hidden.NOTES, text);
         }
+    }
+
+    @Override
+    public void end(Tag tag) {
+        if (tag.name().equals("r") || tag.name().equals("p")) inWhiteRun = false;
+        if (tag.name().equals("sld")) white.endSlide(cleaning);
+    }
+
+    private void noteColour(Tag tag) {
+        boolean backdrop = switch (tag.name()) {
+            case "color", "srgbClr", "schemeClr", "prstClr" -> {
+                boolean isWhite = (tag.get("val") + tag.get("rgb") + tag.get("theme") + tag.get("tint"))
+                        .matches("(?i)(..)?F{6}|white|bg1|0");
+                inWhiteRun |= isWhite && (tag.isBelow("rPr", "r") || tag.isBelow("solidFill", "rPr", "r"));
+                yield !isWhite
+                        && (tag.isWithin("bg")
+                                || tag.isBelow("solidFill", "spPr")
+                                || tag.isBelow("fillRef")
+                                || tag.isBelow("highlight"));
+            }
+            case "blipFill", "gradFill", "tbl" -> true;
+            case "clrMap" -> !tag.get("bg1").equals("lt1");
+            default -> false;
+        };
+        if (backdrop && tag.isWithin("sld")) white.onBackdrop(false);
+        if (backdrop && (tag.isWithin("sldLayout") || tag.isWithin("sldMaster"))) white.onBackdrop(true);
+    }
+
+    /** Only the first of merged cells is shown. */
+    private boolean coversValue(String[] corners) {
+        String last = corners[corners.length - 1];
+        int top = Integer.parseInt(corners[0].replaceAll("\\D", ""));
+        return values.subMap(top, Integer.parseInt(last.replaceAll("\\D", "")) + 1).entrySet().stream()
+                .anyMatch(cells -> {
+                    int found = cells.getValue().nextSetBit(columnOf(corners[0]) + (cells.getKey() == top ? 1 : 0));
+                    return found >= 0 && found <= columnOf(last);
+                });
+    }
+
+    private static int columnOf(String cell) {
+        return Math.min(
+                MAX_COLUMNS,
+                cell.chars().takeWhile(Character::isUpperCase).reduce(0, (sum, letter) -> 26 * sum + letter - '@'));
     }
 
     /** A cell looks empty if its format prints nothing, or its letters have the colour of its fill. */
@@ -126,6 +191,7 @@ final class HiddenInOpenXml implements XmlWalk {
         for (Element style : listed(styles, "cellXfs")) {
             int font = Integer.parseInt("0" + attribute(style, "fontId"));
             int fill = Integer.parseInt("0" + attribute(style, "fillId"));
+            filledStyles.set(number, fill < fills.size() && !fills.get(fill).equalsIgnoreCase("FFFFFF"));
             blankStyles.set(
                     number++,
                     blankFormats.contains(attribute(style, "numFmtId"))

@@ -8,6 +8,7 @@ import java.net.URLDecoder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
@@ -61,6 +63,8 @@ final class OfficeFiles {
                     + "|(comments\\w*|people|webSettings|stylesWithEffects|intelligence\\d*|calcChain|presProps|viewProps"
                     + "|commentAuthors|authors|revisionInfo)\\.xml)");
 
+    private static final Pattern AT_MOST_A_PAGE_NUMBER = Pattern.compile("(\\p{L}{1,6} \\d)?\\P{L}*");
+
     private static final Pattern RELATIONSHIPS = Pattern.compile("(.*/|)_rels/([^/]*)\\.rels");
 
     private final Map<String, byte[]> original;
@@ -69,6 +73,9 @@ final class OfficeFiles {
 
     /** The values of the attributes by which each part of the copy refers to something else. */
     private final Map<String, Set<String>> references = new HashMap<>();
+
+    /** The parts that slides list, and those that their layouts list. */
+    private final Set<String> behindSlides = new HashSet<>();
 
     private final BitSet usedStrings = new BitSet();
     private final WordStories stories;
@@ -108,6 +115,9 @@ final class OfficeFiles {
             if (part.getValue().length > 0 && !isAccountedFor(name))
                 throw new HeldBack(Verdict.UNKNOWN_PART, Text.firstLine(name, 100));
         }
+        for (String name : original.keySet()) {
+            if (name.startsWith("ppt/slides/")) addWhatIsBehind(name);
+        }
         for (String name : roots()) reach(name);
         for (String name : original.keySet()) {
             Matcher list = RELATIONSHIPS.matcher(name);
@@ -117,14 +127,34 @@ final class OfficeFiles {
         copyList(MANIFEST, "full-path");
 
         new OfficeDetails(copy).names().forEach(name -> cleaning.ask(Hidden.NAMES, name));
-        if (original.containsKey("mimetype")) HiddenInOpenDocument.find(copy, cleaning);
-        else HiddenInOpenXml.find(copy, cleaning);
+        askAboutHidden();
         var packed = new LinkedHashMap<String, Zip.Packed>();
         // OpenDocument requires that it is first, and not compressed.
         byte[] type = original.get("mimetype");
         if (type != null) packed.put("mimetype", Zip.Packed.of(type, false));
         for (var part : copy.entrySet()) packed.put(part.getKey(), Zip.Packed.of(part.getValue(), true));
         return Zip.write(packed);
+    }
+
+    private void addWhatIsBehind(String slide) throws IOException {
+        for (String listed : relationshipsOf(slide).values()) {
+            if (behindSlides.add(listed) && listed.startsWith("ppt/slideLayouts/")) addWhatIsBehind(listed);
+        }
+    }
+
+    private void askAboutHidden() throws IOException, XMLStreamException {
+        OpenDocumentUses own = uses.get("");
+        if (own != null) HiddenInOpenDocument.find(copy, own.hasOnePage(), cleaning);
+        else HiddenInOpenXml.find(copy, cleaning);
+        for (String id : stories.headersOfAbsentPages()) {
+            byte[] header = copy.get(relationshipsOf("word/document.xml").getOrDefault(id, ""));
+            String words = header == null
+                    ? ""
+                    : XmlTree.all(XmlTree.parse(header), "t").stream()
+                            .map(Element::getTextContent)
+                            .collect(Collectors.joining());
+            if (!AT_MOST_A_PAGE_NUMBER.matcher(words).matches()) cleaning.ask(Hidden.HEADERS, words);
+        }
     }
 
     private static boolean isAccountedFor(String name) {
@@ -178,11 +208,11 @@ final class OfficeFiles {
             OpenDocumentUses used = uses.get(folderOf(name));
             if (used == null) used = new OpenDocumentUses(original, folderOf(name));
             uses.put(folderOf(name), used);
-            var own = new OpenDocumentXml(used);
-            rules = own;
-            accepted = own.withoutDeletedRows(part);
+            rules = new OpenDocumentXml(used);
+            accepted = OpenDocumentRows.accept(part, used.stylesOfTrackedRows(), cleaning);
         } else {
-            rules = new OfficeXml(name, usedStrings);
+            rules = new OfficeXml(
+                    name, usedStrings, name.matches("ppt/slide(Layout|Master)s/.*") && !behindSlides.contains(name));
             accepted = WordStories.includes(name) ? stories.asShown(part) : part;
         }
         copy.put(name, XmlFilter.apply(withoutAddresses(accepted), rules));

@@ -46,14 +46,19 @@ final class OfficeXml implements PartRules {
     private final String part;
     private final Set<String> references = new HashSet<>();
     private final BitSet usedStrings;
+    private final boolean unused;
     private int strings;
     private boolean inCellOfString;
     private boolean evenPagesDiffer;
     private boolean firstPageDiffers;
     private String element = "";
 
-    /** @param usedStrings the numbers of a workbook's shared strings that cells show, to which each sheet adds */
-    OfficeXml(String part, BitSet usedStrings) {
+    /**
+     * Each sheet adds to {@code usedStrings} the numbers of the shared strings that it shows. A layout or a master that is
+     * {@code unused} by any slide loses its shapes.
+     */
+    OfficeXml(String part, BitSet usedStrings, boolean unused) {
+        this.unused = unused;
         this.part = part;
         this.usedStrings = usedStrings;
     }
@@ -70,6 +75,7 @@ final class OfficeXml implements PartRules {
         String namespace = String.valueOf(xml.getNamespaceURI());
         if (name.equals("c")) inCellOfString = "s".equals(xml.getAttributeValue(null, "t"));
         if (name.equals("si") && depth == 1) return usedStrings.get(strings++) ? Action.KEEP : Action.EMPTY;
+        if (unused && name.matches("sp|pic|grpSp|cxnSp|graphicFrame|timing")) return Action.DROP;
         if (name.equals("headerFooter")) {
             evenPagesDiffer = isOn(xml, "differentOddEven");
             firstPageDiffers = isOn(xml, "differentFirst");

@@ -2,17 +2,19 @@ package org.hollowmere.newsroom.attachment.cleaning;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import javax.xml.stream.XMLStreamException;
 
 /** Which of the things that an OpenDocument file declares by name are used, once its changes are accepted. */
 final class OpenDocumentUses implements XmlWalk {
-    private static final List<String> CITING =
-            List.of("master-page-name", "next-style-name", "chain-next-name", "fill-image-name");
+    private static final List<String> CITING = List.of("master-page-name", "chain-next-name", "fill-image-name");
     private static final List<String> MARGINS_OF_SLIDES = List.of("header", "footer", "date-time");
 
-    private final Set<String> used = new HashSet<>(Set.of("Standard", "Default"));
+    private final Set<String> used = new HashSet<>();
+    private final Set<String> defaultPages = new HashSet<>(Set.of("Standard", "Default"));
+    private final Set<String> stylesWithPages = new HashSet<>();
     private final Set<String> formulas = new HashSet<>();
     private final Set<String> stylesOfTrackedRows = new HashSet<>();
 
@@ -20,6 +22,8 @@ final class OpenDocumentUses implements XmlWalk {
     private final Set<String> switchedOff = new HashSet<>();
 
     private boolean hasMasterPage;
+    private boolean hasBegun;
+    private boolean hasOnePage;
     private String title = "";
 
     OpenDocumentUses(Map<String, byte[]> parts, String folder) throws XMLStreamException {
@@ -30,12 +34,19 @@ final class OpenDocumentUses implements XmlWalk {
     }
 
     boolean isUsed(String name) {
-        return used.contains(name) || formulas.stream().anyMatch(formula -> formula.contains(name));
+        return used.contains(name)
+                || formulas.stream()
+                        .anyMatch(formula -> formula.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT)));
     }
 
     /** LibreOffice's mark of a row that was inserted or deleted while changes were tracked. */
     Set<String> stylesOfTrackedRows() {
         return stylesOfTrackedRows;
+    }
+
+    /** As it was counted when it was saved. */
+    boolean hasOnePage() {
+        return hasOnePage;
     }
 
     String title() {
@@ -46,10 +57,20 @@ final class OpenDocumentUses implements XmlWalk {
     public void start(Tag tag) {
         if (tag.isWithin("tracked-changes")) return;
         for (String attribute : CITING) used.add(tag.get(attribute));
+        if (!tag.get("master-page-name").isEmpty() && tag.name().equals("style")) stylesWithPages.add(tag.get("name"));
+        if (tag.isBelow("spreadsheet")
+                ? tag.name().equals("table")
+                : !hasBegun && tag.isWithin("body") && tag.name().matches("p|h|table|page")) {
+            hasBegun = true;
+            if (tag.get("master-page-name").isEmpty() && !stylesWithPages.contains(tag.get("style-name")))
+                used.addAll(defaultPages);
+        }
         switch (tag.name()) {
             case "user-field-get", "user-field-input" -> used.add(tag.get("name"));
+            case "document-statistic" -> hasOnePage = tag.get("page-count").equals("1");
             case "master-page" -> {
-                if (!hasMasterPage) used.add(tag.get("name"));
+                used.add(tag.get("next-style-name"));
+                if (!hasMasterPage) defaultPages.add(tag.get("name"));
                 hasMasterPage = true;
             }
             case "table-row-properties" -> {

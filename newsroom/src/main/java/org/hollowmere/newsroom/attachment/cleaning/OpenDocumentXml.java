@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,7 +9,6 @@ import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamReader;
 import org.hollowmere.newsroom.attachment.cleaning.XmlFilter.Action;
 import org.jspecify.annotations.Nullable;
-import org.w3c.dom.Element;
 
 /**
  * What stays of a part of an OpenDocument file. What was deleted lies apart from the text, so changes are accepted by dropping
@@ -55,29 +53,10 @@ final class OpenDocumentXml implements PartRules {
     /** The last element that began at each depth, which for the depth of a new one is its elder sibling. */
     private final Map<Integer, String> lastAtDepth = new HashMap<>();
 
-    private boolean pageIsUsed;
     private boolean inTitle;
 
     OpenDocumentXml(OpenDocumentUses uses) {
         this.uses = uses;
-    }
-
-    /** A deleted row stays in its table, with nothing in it but the marks of its cells' deletions. */
-    byte[] withoutDeletedRows(byte[] part) throws IOException {
-        if (uses.stylesOfTrackedRows().isEmpty()) return part;
-        Element root = XmlTree.parse(part);
-        for (Element row : XmlTree.all(root, "table-row")) {
-            if (uses.stylesOfTrackedRows().contains(XmlTree.attribute(row, "style-name"))
-                    && row.getTextContent().isBlank()
-                    && XmlTree.all(row, "change-start").isEmpty()
-                    && !XmlTree.all(row, "change").isEmpty()) {
-                XmlTree.remove(row);
-            }
-        }
-        for (Element table : XmlTree.all(root, "table")) {
-            if (XmlTree.all(table, "table-row").isEmpty()) XmlTree.remove(table);
-        }
-        return XmlTree.write(root);
     }
 
     @Override
@@ -94,10 +73,10 @@ final class OpenDocumentXml implements PartRules {
         if (UNSEEN_ELEMENTS.contains(name)) return Action.DROP;
         if (name.equals("binary-data")) throw new HeldBack(Verdict.UNKNOWN_PART, "office:binary-data");
         if (DECLARATIONS.contains(name)) return keptIf(isUsed(xml));
-        if (name.equals("master-page")) pageIsUsed = isUsed(xml);
+        if (name.equals("master-page")) return isUsed(xml) ? Action.KEEP : Action.EMPTY;
         if ("master-page".equals(lastAtDepth.get(depth - 1))
                 && HEADER.matcher(name).matches()) {
-            return pageIsUsed && !"false".equals(xml.getAttributeValue(null, "display")) ? Action.KEEP : Action.EMPTY;
+            return !"false".equals(xml.getAttributeValue(null, "display")) ? Action.KEEP : Action.EMPTY;
         }
         // A frame's later children stand in for its first, in programs that cannot show that.
         if (name.equals("image")) return keptIf(!"table".equals(elder) && !"object".equals(elder));
@@ -119,7 +98,9 @@ final class OpenDocumentXml implements PartRules {
                         && SHAPES.matcher(element.getLocalPart()).matches()
                         && !uses.isUsed(value))
                 // When it was saved, by its owner's clock.
-                || (isClock(element.getLocalPart()) && name.endsWith("-value"));
+                || (isClock(element.getLocalPart())
+                        && element.getNamespaceURI().endsWith(":text:1.0")
+                        && name.endsWith("-value"));
         return unseen ? null : value;
     }
 

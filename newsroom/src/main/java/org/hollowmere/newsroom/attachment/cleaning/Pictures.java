@@ -11,6 +11,7 @@ import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -39,6 +40,9 @@ final class Pictures {
     private static final float JPEG_QUALITY = 0.92f;
     private static final int DNG_VERSION = 50706;
     private static final Pattern HEIF_TRANSPARENCY = Pattern.compile("auxiliary:alpha|hevc:2015:auxid:1");
+
+    /** Some PNGs in LibreOffice's templates lack it, and viewers do not mind. */
+    private static final String PNG_END = "\0\0\0\0IEND\256B`\202";
 
     private Pictures() {}
 
@@ -170,7 +174,9 @@ final class Pictures {
         reader.setInput(
                 ending.equals("webp")
                         ? webpInput(file)
-                        : new MemoryCacheImageInputStream(new ByteArrayInputStream(file)));
+                        : new MemoryCacheImageInputStream(new SequenceInputStream(
+                                new ByteArrayInputStream(file),
+                                new ByteArrayInputStream((ending.equals("png") ? PNG_END : "").getBytes(ISO_8859_1)))));
         return reader;
     }
 

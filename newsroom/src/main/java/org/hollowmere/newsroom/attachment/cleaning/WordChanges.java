@@ -12,6 +12,7 @@ import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.remove;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.w3c.dom.Element;
@@ -74,6 +75,7 @@ final class WordChanges {
     private void acceptDeletion(Element mark) {
         Node parent = mark.getParentNode();
         if (is(parent, "trPr", "tcPr")) {
+            if (is(parent, "trPr")) handDownMerges((Element) parent.getParentNode());
             remove(parent.getParentNode());
         } else if (is(parent, "ctrlPr")) {
             Node properties = parent.getParentNode();
@@ -88,6 +90,33 @@ final class WordChanges {
             // In a formula the mark is inside the run.
             remove(is(parent, "r") && children(parent).size() == 1 ? parent : mark);
         }
+    }
+
+    /** Or the rest of a merged cell that began in this row would join the cell above. */
+    private static void handDownMerges(Element row) {
+        Element following = next(row);
+        if (following == null) return;
+        Map<Integer, Element> below = merges(following);
+        merges(row).forEach((column, merge) -> {
+            Element continued = below.get(column);
+            if (continued != null && attribute(merge, "val").equals("restart"))
+                continued.getParentNode().replaceChild(merge, continued);
+        });
+    }
+
+    /** By their columns. */
+    private static Map<Integer, Element> merges(Element row) {
+        var merges = new HashMap<Integer, Element>();
+        int next = 0;
+        for (Element cell : children(row)) {
+            if (!is(cell, "tc")) continue;
+            int column = next;
+            child(cell, "tcPr", "vMerge").ifPresent(merge -> merges.put(column, merge));
+            next += child(cell, "tcPr", "gridSpan")
+                    .map(span -> Integer.parseInt(attribute(span, "val")))
+                    .orElse(1);
+        }
+        return merges;
     }
 
     private static void acceptMerge(Element mark) {

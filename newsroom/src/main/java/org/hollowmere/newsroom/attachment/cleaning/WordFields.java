@@ -40,9 +40,9 @@ final class WordFields {
 
     private WordFields() {}
 
-    static void freeze(Element story) {
+    static void freeze(Element story, DeletedRows deleted) {
         for (Element field : all(story, "fldSimple")) {
-            if (!FROZEN.matcher(attribute(field, "instr")).lookingAt()) continue;
+            if (!freezes(attribute(field, "instr"), field.getTextContent(), deleted)) continue;
             for (Element shown : children(field)) field.getParentNode().insertBefore(shown, field);
             remove(field);
         }
@@ -55,13 +55,20 @@ final class WordFields {
             (mark.isEmpty() ? field.current() : field.unseen).add(piece);
             if (is(piece, "instrText") && !field.inResult) field.instruction.append(piece.getTextContent());
             field.inResult |= mark.equals("separate");
-            if (mark.equals("end")) end(open.pop(), open);
+            if (mark.equals("end")) end(open.pop(), open, deleted);
         }
     }
 
-    private static void end(Field field, ArrayDeque<Field> open) {
-        boolean frozen =
-                field.drawsOnFrozen || FROZEN.matcher(field.instruction).lookingAt();
+    private static boolean freezes(String instruction, String shown, DeletedRows deleted) {
+        if (deleted.isEmpty() || !instruction.strip().startsWith("="))
+            return FROZEN.matcher(instruction).lookingAt();
+        deleted.onFrozen(instruction, shown);
+        return true;
+    }
+
+    private static void end(Field field, ArrayDeque<Field> open, DeletedRows deleted) {
+        String shown = field.result.isEmpty() ? "" : field.result.getFirst().getTextContent();
+        boolean frozen = freezes(field.instruction.toString(), shown, deleted) || field.drawsOnFrozen;
         if (frozen) field.unseen.forEach(XmlTree::remove);
         Field outer = open.peek();
         if (outer == null) return;

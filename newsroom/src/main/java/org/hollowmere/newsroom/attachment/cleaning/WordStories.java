@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.w3c.dom.Element;
 
@@ -21,12 +22,19 @@ final class WordStories {
 
     private final Cleaning cleaning;
     private final boolean evenPagesDiffer;
+    private final boolean hasOnePage;
+    private final Set<String> headersOfAbsentPages = new TreeSet<>();
 
     /** Such as "footnoteReference 2". */
     private final Set<String> citedNotes = new HashSet<>();
 
     WordStories(Map<String, byte[]> parts, Cleaning cleaning) throws IOException {
         this.cleaning = cleaning;
+        byte[] counts = parts.get("docProps/app.xml");
+        hasOnePage = counts != null
+                && child(XmlTree.parse(counts), "Pages")
+                        .filter(pages -> pages.getTextContent().equals("1"))
+                        .isPresent();
         byte[] settings = parts.get("word/settings.xml");
         evenPagesDiffer = settings != null && isOn(XmlTree.parse(settings), "evenAndOddHeaders");
     }
@@ -41,6 +49,11 @@ final class WordStories {
                 .isPresent();
     }
 
+    /** Their ids. They are not dropped, since the count of pages may be outdated. */
+    Set<String> headersOfAbsentPages() {
+        return headersOfAbsentPages;
+    }
+
     byte[] asShown(byte[] part) throws IOException {
         Element story = XmlTree.parse(part);
         for (Element note : children(story)) {
@@ -53,13 +66,42 @@ final class WordStories {
         // The properties from before a change may have marks of their own.
         all(story, "rPrChange", "pPrChange", "sectPrChange", "trPrChange", "tcPrChange")
                 .forEach(XmlTree::remove);
+        Map<Element, Integer> cells = rowsOfCells(story);
         for (Element kept : WordChanges.accept(story)) cleaning.ask(Hidden.AMID_DELETED, kept.getTextContent());
-        WordFields.freeze(story);
+        all(story, "tc").forEach(cells::remove);
+        var deleted = new DeletedRows(cleaning);
+        cells.values().forEach(deleted::add);
+        WordFields.freeze(story, deleted);
+        removeUnchosenEntries(story);
         removeUnusedHeaders(story);
         for (Element mark : all(story, "footnoteReference", "endnoteReference")) {
             citedNotes.add(mark.getLocalName() + " " + attribute(mark, "id"));
         }
         return XmlTree.write(story);
+    }
+
+    private static Map<Element, Integer> rowsOfCells(Element story) {
+        var counts = new HashMap<Element, Integer>();
+        var rows = new HashMap<Element, Integer>();
+        for (Element each : all(story, "tr", "tc")) {
+            int count = counts.merge(XmlTree.ancestor(each, "tbl").orElse(story), is(each, "tr") ? 1 : 0, Integer::sum);
+            if (is(each, "tc")) rows.put(each, count);
+        }
+        return rows;
+    }
+
+    private static void removeUnchosenEntries(Element story) {
+        for (Element list : all(story, "dropDownList", "comboBox")) {
+            String shown = XmlTree.ancestor(list, "sdt")
+                    .map(Element::getTextContent)
+                    .orElse("")
+                    .strip();
+            list.removeAttributeNS(list.getNamespaceURI(), "lastValue");
+            for (Element entry : children(list)) {
+                if (!shown.isEmpty()
+                        && !shown.equals(attribute(entry, "displayText").strip())) remove(entry);
+            }
+        }
     }
 
     /** Word keeps the headers of first and even pages when they are switched off. A section inherits those it lacks. */
@@ -77,6 +119,11 @@ final class WordStories {
                     default -> true;
                 };
                 if (shown) unused.remove(reference);
+                if (shown
+                        && hasOnePage
+                        && !attribute(reference, "type").equals(isOn(section, "titlePg") ? "first" : "default")) {
+                    headersOfAbsentPages.add(attribute(reference, "id"));
+                }
             }
         }
         unused.forEach(XmlTree::remove);
