@@ -227,6 +227,7 @@ class OverdueTipTest {
         long bytes = newsroom.host(1).store().read(disk -> disk.bytesOf(Records.LETTERS));
         for (int host = 1; host <= 3; host++) newsroom.stop(host);
         for (int host = 1; host <= 3; host++) newsroom.start(host, 10 * bytes);
+        newsroom.awaitCaughtUp();
 
         awaitNoMail();
     }
