@@ -21,3 +21,8 @@ It now remembers a date that two hosts agree on, and warns of any other. That cu
 
 The desk remembers the *runs* that told of a date ahead, and not the date. A run's `unbroken_since` never changes, so what it says again is no news. A real loss begins new runs at two hosts, so it cannot be hidden, even if they come to inherit the very same date.
 If two hosts restart one after the other before that date, the desk is warned once more.
+
+The five seeds pass, though other changes have altered their histories too.
+
+Of 600 new seeds, 5200029, 5200186 and 5200288 break `REASON` in another way, with the desk as it was before this fix too. In each a lying host denies a real break at one check, and admits it at a later one, so a true warning comes late.
+All three pass if the liar leaves `unbroken_since` alone. The judge allows such a delay only for the lie `FALSE_RESTART`, and has not been loosened.
