@@ -14,6 +14,7 @@ import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.rpc.Timeouts;
 import org.junit.jupiter.api.Tag;
@@ -64,6 +65,32 @@ class DownloadTest {
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
             assertThat(slowChunks).hasValueLessThan(24);
+        }
+    }
+
+    @Test
+    void aChunkThatIsStillArrivingIsNotAskedForAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            var small = InMemory.random("a", 1000);
+            newsroom.send(source, "tip", small);
+            newsroom.awaitCaughtUp();
+            Timeouts usual = newsroom.network.timeouts;
+            newsroom.network.timeouts =
+                    new Timeouts(usual.retry(), usual.straggler(), Duration.ofHours(1), usual.outage());
+            var arrived = new AtomicInteger();
+            newsroom.network.acknowledged = _ -> arrived.incrementAndGet();
+            var asked = new AtomicInteger();
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk && asked.incrementAndGet() == 1)
+                    Futures.sleep(usual.straggler().multipliedBy(2));
+            };
+
+            newsroom.sync(ada);
+
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(small.bytes());
+            assertThat(asked).hasValue(1);
         }
     }
 

@@ -47,7 +47,7 @@ public final class FakeTransports {
 
     public volatile Tap tap = (_, _, _) -> {};
 
-    /** What a peer has acknowledged of requests that it has yet to answer. */
+    /** What a peer has acknowledged of requests that it has yet to answer, or has sent of the answers. */
     public volatile ToLongFunction<Address> acknowledged = _ -> 0;
 
     public volatile Timeouts timeouts = TIMEOUTS;
@@ -162,7 +162,7 @@ public final class FakeTransports {
         }
 
         @Override
-        public long bytesAcknowledged() {
+        public long progress() {
             return acknowledged.applyAsLong(to);
         }
 

@@ -72,6 +72,11 @@ final class SleepingStream implements Stream {
     }
 
     @Override
+    public long fragmentsReceived() {
+        return bound == null ? 0 : bound.fragmentsReceived();
+    }
+
+    @Override
     public int borrowedBytes() {
         return bound == null ? 0 : bound.borrowedBytes();
     }

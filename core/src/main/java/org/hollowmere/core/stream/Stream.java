@@ -42,6 +42,11 @@ public interface Stream {
      */
     long bytesAcknowledged();
 
+    /** How many fragments of the peer's messages have arrived so far. It shows that a long message is making progress. */
+    default long fragmentsReceived() {
+        return 0;
+    }
+
     /** How much of our messages without an outcome is in memory that was lent for speed, and that no other stream needs. */
     default int borrowedBytes() {
         return 0;

@@ -30,7 +30,7 @@ public final class Download {
     /** A host that fails goes to the back, so that later files do not wait for it again. */
     private final Deque<Address> order;
 
-    /** For one response. It doubles when every host has been silent, since the slow line is then probably ours. */
+    /** For a host that sends nothing. It doubles when every host has been silent, since the slow line is then probably ours. */
     private Duration patience;
 
     public Download(HostGroup hosts) {
@@ -63,7 +63,9 @@ public final class Download {
     private boolean succeeds(Attempt attempt) {
         long startedAt = Platform.current().nanoTime();
         try (var host = new HostClient(hosts, order.getFirst())) {
-            host.setResponseTimeout(patience);
+            // A host is not left while it sends: what is on its way would fill a slow line, and the next would seem
+            // silent too.
+            host.setStallTimeout(() -> patience);
             host.endWhen(() -> hasHadItsTurn(host.chunksReceived(), Futures.since(startedAt)));
             attempt.from(host);
             return true;

@@ -47,7 +47,6 @@ public final class HostClient implements AutoCloseable {
     private final HostChannel channel;
     private final Timeouts timeouts;
     private BooleanSupplier turnIsOver = () -> false;
-    private Duration responseTimeout;
     private @Nullable Supplier<Duration> stallTimeout;
     private int chunksReceived;
 
@@ -55,7 +54,6 @@ public final class HostClient implements AutoCloseable {
         records = hosts.records();
         channel = hosts.client().connect(address);
         timeouts = hosts.network().timeouts();
-        responseTimeout = timeouts.response();
     }
 
     public Address address() {
@@ -110,11 +108,7 @@ public final class HostClient implements AutoCloseable {
         return chunksReceived;
     }
 
-    void setResponseTimeout(Duration timeout) {
-        responseTimeout = timeout;
-    }
-
-    /** A wait for a response then also fails once the host has acknowledged no byte for this long. */
+    /** A wait for a response then also fails once the host has neither acknowledged nor sent anything for this long. */
     void setStallTimeout(Supplier<Duration> timeout) {
         stallTimeout = timeout;
     }
@@ -127,16 +121,16 @@ public final class HostClient implements AutoCloseable {
 
     private HostChannel.Answer await(HostChannel.Call call) throws IOException {
         if (turnIsOver.getAsBoolean()) throw new IOException("its turn is over");
-        if (stallTimeout == null) return call.await(responseTimeout);
+        if (stallTimeout == null) return call.await(timeouts.response());
         long startedAt = Platform.current().nanoTime();
         long movedAt = startedAt;
-        long acknowledged = 0;
+        long progress = 0;
         while (!Futures.completesWithin(call.done(), timeouts.retry().dividedBy(STALL_CHECKS_PER_RETRY))) {
-            long before = acknowledged;
-            acknowledged = channel.bytesAcknowledged();
-            if (acknowledged != before) movedAt = Platform.current().nanoTime();
+            long before = progress;
+            progress = channel.progress();
+            if (progress != before) movedAt = Platform.current().nanoTime();
             if (Futures.hasPassed(stallTimeout.get(), movedAt)) throw new IOException("stalled");
-            if (Futures.hasPassed(responseTimeout, startedAt)) throw new IOException("timeout");
+            if (Futures.hasPassed(timeouts.response(), startedAt)) throw new IOException("timeout");
         }
         return call.await(Duration.ZERO);
     }

@@ -138,9 +138,9 @@ public final class HostChannel implements AutoCloseable {
         return send(request).await(timeouts.response()).as(type);
     }
 
-    /** A count that changes whenever the host's router acknowledges more, also in the middle of a request. */
-    public long bytesAcknowledged() throws IOException {
-        return channel.bytesAcknowledged();
+    /** See {@link RpcTransport.Channel#progress}. */
+    public long progress() throws IOException {
+        return channel.progress();
     }
 
     /** Fails the calls that wait. The next one opens a new stream. */

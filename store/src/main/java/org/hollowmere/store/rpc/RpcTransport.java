@@ -74,8 +74,8 @@ public interface RpcTransport {
         /** Cancels a call, if nothing of it has been sent yet. */
         default void withdraw(CompletableFuture<byte[]> call) {}
 
-        /** A count that changes whenever the peer acknowledges more of the requests, also in the middle of one. */
-        long bytesAcknowledged() throws IOException;
+        /** A count that changes whenever the peer acknowledges more of a request, or more of a response arrives. */
+        long progress() throws IOException;
 
         /** Fails the calls that wait, and frees what the channel holds. */
         void reset();

@@ -215,8 +215,9 @@ public final class StreamNetwork implements RpcTransport {
         }
 
         @Override
-        public long bytesAcknowledged() throws IOException {
-            return Futures.await(loop.submit(() -> stream == null ? 0 : stream.bytesAcknowledged()));
+        public long progress() throws IOException {
+            return Futures.await(
+                    loop.submit(() -> stream == null ? 0 : stream.bytesAcknowledged() + stream.fragmentsReceived()));
         }
 
         @Override

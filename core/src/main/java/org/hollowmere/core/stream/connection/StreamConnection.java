@@ -222,6 +222,11 @@ final class StreamConnection
     }
 
     @Override
+    public long fragmentsReceived() {
+        return receiveBuffer.fragmentsReceived();
+    }
+
+    @Override
     public int borrowedBytes() {
         return sendBuffer.borrowedBytes();
     }

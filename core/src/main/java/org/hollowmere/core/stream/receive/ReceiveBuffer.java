@@ -53,6 +53,7 @@ public final class ReceiveBuffer implements Reassembly {
     private long refusedAt;
     private long handedOver;
     private long receipts;
+    private long fragmentsReceived;
     private Receipt receiptKind = Receipt.ACKNOWLEDGED;
     private int declaredBytes;
     private int borrowedBytes;
@@ -92,6 +93,7 @@ public final class ReceiveBuffer implements Reassembly {
         if (message != null && message.borrowed) {
             message.add(fragment);
             earn(fragment);
+            fragmentsReceived++;
             return Fate.NEW;
         }
         if (message == null && !isWithinWindow(fragment)) return Fate.NO_ROOM;
@@ -114,7 +116,12 @@ public final class ReceiveBuffer implements Reassembly {
             receiveBudget.overflow().charge(this, more);
             message.overflowed += more;
         }
+        fragmentsReceived++;
         return Fate.NEW;
+    }
+
+    public long fragmentsReceived() {
+        return fragmentsReceived;
     }
 
     public boolean isTransfer(long now) {

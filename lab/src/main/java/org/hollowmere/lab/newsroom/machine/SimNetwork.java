@@ -115,7 +115,7 @@ public final class SimNetwork {
                 }
 
                 @Override
-                public long bytesAcknowledged() {
+                public long progress() {
                     return stream == null ? 0 : stream.bytesAcknowledged();
                 }
 
