@@ -1,6 +1,6 @@
 # A source who deletes a reply erases it for colleagues who have not fetched it
 
-    Findings: new
+    Findings: K5
     Status: not a bug
     Test: ConversationTest
 
@@ -11,7 +11,7 @@
 **Why the erasure wins.** Decided by a second reader, who wrote none of this code.
 
 - Every cure gives that colleague the reply afterwards, or refuses the erasure. A second item for the colleagues, or erasing only the source's slot, leaves the text on the hosts for a month, open to any stolen desk or backup. Having the author's desk send it again is fetching it again. Waiting until every desk has it lets one absent journalist keep a source from deleting.
-- The list was written with this reading. Its checker owes a letter to nobody once its deletion has begun, and reports T25 if a desk first gets a reply that its source has deleted. T1 says "until it expires or is deleted". T3 leaves those words out, but cannot outlast expiry either.
+- The list was written with this reading. Its checker owes a letter to nobody once its deletion has begun, and reports T25 if a desk first gets a reply that its source has deleted. T1 says "until it expires or is deleted". T3 left those words out, but cannot outlast expiry either, and now has them.
 - Nothing is lost by a fault, or unnoticed. A person asked for the erasure, the author keeps a copy, and the colleague is told. A journalist's deletion does the same to tips.
 - It is the source whose safety is at stake.
 

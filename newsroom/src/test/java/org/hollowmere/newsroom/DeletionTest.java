@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -14,6 +15,8 @@ import org.hollowmere.newsroom.source.ReplyExport;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.protocol.Request;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -153,6 +156,44 @@ class DeletionTest {
 
         newsroom.sync(ada);
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+    }
+
+    @Test
+    void theFilesOfAReplyThatWasNeverSentGoAtTheNextCheck() throws Exception {
+        newsroom.confirm(source, "tip");
+        newsroom.sync(ada);
+        newsroom.network.tap = (_, _, request) -> {
+            if (newsroom.parse(request) instanceof Request.PutChunk) newsroom.network.networkErrorDays = 3;
+        };
+        assertThatThrownBy(this::replyWithFile).isInstanceOf(Problem.class);
+        newsroom.network.tap = (_, _, _) -> {};
+        newsroom.network.networkErrorDays = 0;
+        newsroom.awaitCaughtUp();
+        assertThat(newsroom.recordsAt(1, Kind.FILES)).hasSize(1);
+
+        newsroom.sync(ada);
+
+        assertThat(newsroom.recordsAt(1, Kind.FILES)).isEmpty();
+    }
+
+    @Test
+    void butNotAtOneDuringTheirUpload() throws Exception {
+        newsroom.confirm(source, "tip");
+        newsroom.sync(ada);
+        var check = new FutureTask<>(() -> newsroom.sync(ada));
+        newsroom.network.tap = (_, _, request) -> {
+            if (newsroom.parse(request) instanceof Request.PutChunk) check.run();
+        };
+
+        assertThat(replyWithFile()).isEqualTo(2);
+
+        assertThat(check.get()).doesNotContain(Text.of("warning_unconfirmed_deletions"));
+        newsroom.sync(ada);
+        assertThat(newsroom.recordsAt(1, Kind.DELETION)).isEmpty();
+    }
+
+    private int replyWithFile() throws Exception {
+        return newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(FILE), Upload.ProgressListener.NONE);
     }
 
     private static SourceSession.Sent send(SourceSession visit) throws Exception {

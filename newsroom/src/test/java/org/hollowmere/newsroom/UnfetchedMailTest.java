@@ -2,20 +2,28 @@ package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tip that no desk has fetched does not expire while there is room. All else does. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -85,6 +93,76 @@ class UnfetchedMailTest {
             for (int host = 1; host <= 2; host++) awaitItems(newsroom, host, 1);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("next");
+        }
+    }
+
+    @Test
+    void aDeskWarnsOfOverdueFilesThatItFailsToFetch(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.confirm(newsroom.newSource(), "tip", FILE);
+            newsroom.network.daysAhead = 40;
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk) throw new IOException("the line is cut");
+            };
+
+            assertThat(newsroom.sync(ada)).contains(Text.of("warning_files_missing"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/flood-ends-a-tips-grace.md")
+    void aFloodDoesNotEndItsGrace(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.confirm(newsroom.newSource(), "tip");
+            newsroom.network.daysAhead = 20;
+            newsroom.confirm(newsroom.newSource(), "junk");
+            long letters = newsroom.host(1).store().read(disk -> disk.bytesOf(Records.LETTERS));
+            newsroom.network.daysAhead = 40;
+            for (int host = 1; host <= 2; host++) {
+                newsroom.stop(host);
+                newsroom.start(host, 10 * letters);
+                newsroom.awaitState(host, Standing.State.SERVING);
+                newsroom.host(host).store().expire();
+            }
+
+            newsroom.sync(ada);
+
+            assertThat(FakeNewsroom.texts(ada)).contains("tip");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/two-restarts-revive-a-deleted-tip.md")
+    void aDeletedTipDoesNotPassForItAfterBothOfTwoHostsRestart(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.confirm(source, "tip");
+            newsroom.stop(2);
+            Disks.copy(newsroom.disk(2), root.resolve("snapshot"));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            var _ = newsroom.connect(ada).delete(List.of(source.thread().id()));
+            newsroom.admin.removeJournalist("Ada");
+            newsroom.publish();
+            newsroom.network.daysAhead = 45;
+            Polling.await("the tombstone to go", () -> {
+                newsroom.host(1).store().expire();
+                return newsroom.recordsAt(1, NewsroomRecord.Kind.DELETION).isEmpty();
+            });
+            for (int host = 1; host <= 2; host++) newsroom.stop(host);
+            Disks.wipe(newsroom.disk(2));
+            Disks.copy(root.resolve("snapshot"), newsroom.disk(2));
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.awaitCaughtUp();
+
+            newsroom.sync(ben);
+
+            assertThat(FakeNewsroom.texts(ben)).isEmpty();
         }
     }
 

@@ -365,6 +365,8 @@ public final class Inbox {
         Labels withoutDraft = labels.withDraft("", false);
         add(reply.item(), letter, () -> {
             outbox.add(reply);
+            FilesLink files = letter.letter().files();
+            if (files != null) outbox.onDeleted(files.tombstone());
             if (wasDraft) save(vault, thread, withoutDraft);
         });
         if (wasDraft) index.label(thread, withoutDraft);

@@ -1,7 +1,10 @@
 package org.hollowmere.newsroom.journalist;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -37,6 +40,7 @@ final class Outbox {
 
     private final Vault vault;
     private final NewsroomId newsroom;
+    private final Set<ItemId> uploading = ConcurrentHashMap.newKeySet();
 
     Outbox(Vault vault, NewsroomId newsroom) {
         this.vault = vault;
@@ -55,13 +59,30 @@ final class Outbox {
         vault.put(Vault.Kind.ERASURE_TO_SEND, erasure.digest(), erasure::write);
     }
 
+    /** Stores the tombstone of a reply's files, and holds it back. Should the reply fail or be killed, the next check deletes them. */
+    void beginUpload(Tombstone files) {
+        uploading.add(files.item(newsroom));
+        try {
+            add(files);
+        } catch (IOException _) {
+            // A full disk must not keep a reply from being sent.
+        }
+    }
+
+    void endUpload(ItemId files) {
+        uploading.remove(files);
+    }
+
     /** Whether a reply of ours still lacks its second receipt. */
     boolean isUnconfirmed(ItemId reply) throws IOException {
         return vault.get(Vault.Kind.OUTBOX, reply, WireReader::rest).isPresent();
     }
 
     boolean hasDeletions() throws IOException {
-        return vault.hasAny(Vault.Kind.TOMBSTONE) || vault.hasAny(Vault.Kind.ERASURE_TO_SEND);
+        return (uploading.isEmpty()
+                        ? vault.hasAny(Vault.Kind.TOMBSTONE)
+                        : !tombstones().isEmpty())
+                || vault.hasAny(Vault.Kind.ERASURE_TO_SEND);
     }
 
     List<Reply> replies() throws IOException {
@@ -73,7 +94,13 @@ final class Outbox {
     }
 
     List<Tombstone> tombstones() throws IOException {
-        return vault.all(Vault.Kind.TOMBSTONE, Tombstone::read);
+        // An upload may end, or begin, while the vault is read.
+        var heldBack = new HashSet<>(uploading);
+        List<Tombstone> all = vault.all(Vault.Kind.TOMBSTONE, Tombstone::read);
+        heldBack.addAll(uploading);
+        return all.stream()
+                .filter(each -> !heldBack.contains(each.item(newsroom)))
+                .toList();
     }
 
     void onDeleted(Tombstone tombstone) throws IOException {
