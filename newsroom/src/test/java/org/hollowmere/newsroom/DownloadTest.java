@@ -3,9 +3,11 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Address;
@@ -91,6 +93,26 @@ class DownloadTest {
 
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(small.bytes());
             assertThat(asked).hasValue(1);
+        }
+    }
+
+    @Test
+    void onlyOneChunkIsAskedForUntilTheLineHasShownItsSpeed(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", InMemory.random("a", 3 * Manifest.CHUNK));
+            var asked = new ConcurrentSkipListSet<Integer>();
+            newsroom.awaitCaughtUp();
+            newsroom.network.onCall = request -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk chunk) asked.add(chunk.index());
+            };
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk) throw new IOException("it never arrives");
+            };
+
+            newsroom.sync(ada);
+
+            assertThat(asked).containsExactly(0);
         }
     }
 

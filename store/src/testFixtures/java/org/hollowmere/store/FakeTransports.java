@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
@@ -46,6 +47,9 @@ public final class FakeTransports {
     public final Queue<Address> channelsOpened = new ConcurrentLinkedQueue<>();
 
     public volatile Tap tap = (_, _, _) -> {};
+
+    /** Sees every request as it is made, before those ahead of it on its channel are answered. */
+    public volatile Consumer<byte[]> onCall = _ -> {};
 
     /** What a peer has acknowledged of requests that it has yet to answer, or has sent of the answers. */
     public volatile ToLongFunction<Address> acknowledged = _ -> 0;
@@ -151,6 +155,7 @@ public final class FakeTransports {
 
         @Override
         public synchronized CompletableFuture<byte[]> call(byte[] request) {
+            onCall.accept(request);
             if (last.isCompletedExceptionally()) reset();
             Tap whenSent = tap;
             AtomicLong ofStream = streamsCursor;

@@ -73,13 +73,21 @@ public final class HostClient implements AutoCloseable {
 
     public void getChunks(Item item, int from, int to, Step<byte[]> onChunk) throws IOException {
         RecordId id = Records.idOf(item.id());
-        pipeline(from, to, i -> new Request.GetChunk(id, i), (i, answer) -> {
+        var calls = new ChunkPipeline(from, to, index -> channel.send(new Request.GetChunk(id, index)));
+        long startedAt = Platform.current().nanoTime();
+        for (int i = from; i < to; i++) {
+            // Slow start. On a slow line, a chunk's lost fragments would otherwise wait behind later chunks until its
+            // time is up.
+            long arrivingSoon = (i - from)
+                    * timeouts.straggler().toMillis()
+                    / (Futures.since(startedAt).toMillis() + 1);
+            HostChannel.Answer answer = await(calls.next(Math.clamp(arrivingSoon, 1, Integer.MAX_VALUE)));
             if (answer.response().equals(Response.Declined.as(Refusal.Reason.NOT_HELD))) throw absence(answer);
             byte[] chunk = answer.as(Response.Chunk.class).bytes();
             if (!item.manifest().matches(i, chunk)) throw new IOException("a chunk was altered");
             chunksReceived++;
             onChunk.accept(i, chunk);
-        });
+        }
     }
 
     @Override

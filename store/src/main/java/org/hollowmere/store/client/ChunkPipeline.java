@@ -42,6 +42,11 @@ public final class ChunkPipeline {
 
     /** The call for the next chunk in order. The one before must have been answered. */
     public HostChannel.Call next() throws IOException {
+        return next(WIDEST_WINDOW);
+    }
+
+    /** The same, but it makes no further call while {@code limit} are in flight, which is at least one. */
+    public HostChannel.Call next(int limit) throws IOException {
         long now = TimeUnit.NANOSECONDS.toMillis(Platform.current().nanoTime());
         if (!inFlight.isEmpty()) {
             quickestMillis = Math.min(quickestMillis, now - inFlight.remove().at);
@@ -49,7 +54,7 @@ public final class ChunkPipeline {
         }
         int window =
                 Math.clamp((long) (GAIN * answers.perSecond(now) * quickestMillis / 1000), LEAST_WINDOW, WIDEST_WINDOW);
-        while (next < end && inFlight.size() < window) inFlight.add(new Sent(calls.make(next++), now));
+        while (next < end && inFlight.size() < Math.min(window, limit)) inFlight.add(new Sent(calls.make(next++), now));
         return inFlight.element().call;
     }
 }
