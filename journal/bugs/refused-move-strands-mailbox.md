@@ -12,4 +12,4 @@ With a token that was revoked, or whose quota other mailboxes had used, no later
 **Fix.** The hosts are first asked for room. If they refuse later all the same, the token is set aside and the file is used again. The file then lists its parcels, so that its next move erases at the hosts what has been acknowledged since.
 Taking back what had moved lost: tombstones would make the next move lose that mail.
 
-**What is left.** What had moved before such a late refusal uses the quota until the next move. If the file is deleted first, that mail is shown again when the mailbox is next opened at those hosts.
+**What is left.** What had moved before such a late refusal uses the quota until the next move.

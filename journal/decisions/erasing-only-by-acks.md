@@ -21,7 +21,7 @@ A confirmed message is erased only if an ack names it, or if a record of keys sa
 | Fencing: an `open` ends the earlier run at the hosts | A mailbox comes back by itself when its router starts, so two routers would take it from each other. The earlier run is still published, and would fail its senders. Nor does it cure what one run at a time did wrong with a drop's expiry |
 | Erase the copy with the higher position | The lower may be taken back, or expire, and its reader may have seen only the higher |
 | Always show the lowest position, with no pins | A copy that turns up late would replace the one that was shown, and an ack from the earlier connection would pass over it unseen |
-| Pin every keyed message before it is shown | A round trip for all of a chat's mail |
+| Pin every keyed message before it is shown | A round trip for all of a chat's mail. It is [pinned afterwards](../bugs/ack-spares-a-shown-message.md) |
 
 None of these was built.
 

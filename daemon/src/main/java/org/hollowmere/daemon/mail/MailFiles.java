@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -118,6 +119,7 @@ final class MailFiles {
         var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, cacheRoom, newer -> trySave(plan, newer));
         Path file = directory.mailFile(name);
         try {
+            if (Files.exists(emptiedFile(name))) eraseRead(name, hosted);
             if (Files.exists(file)) move(plan, token, hosted);
             directory.markMailbox(name, false);
             return hosted;
@@ -131,6 +133,9 @@ final class MailFiles {
         directory.markMailbox(name, false);
         if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
         if (Files.exists(unpublishedMark(name))) PrivateFiles.delete(unpublishedMark(name));
+        if (Files.exists(refusedToken(name)) && Files.exists(directory.mailFile(name)))
+            PrivateFiles.settle(
+                    Files.copy(directory.mailFile(name), emptiedFile(name), StandardCopyOption.REPLACE_EXISTING));
         Files.deleteIfExists(refusedToken(name));
         OneCopyStorage.delete(directory.mailFile(name));
     }
@@ -212,6 +217,18 @@ final class MailFiles {
                         "The mailbox {} has one copy, since its hosts have refused its mail. To move it, open it again with a token. Its last one is in {}",
                         name,
                         refusedToken(name));
+    }
+
+    /** Of a mailbox that was deleted after a move was abandoned. It has no mail, but lists what hosts may still have. */
+    private Path emptiedFile(String name) throws Problem {
+        return Path.of(directory.mailFile(name) + "-emptied");
+    }
+
+    private void eraseRead(String name, HostedStorage hosted) throws Problem, StorageFailure, IOException {
+        try (Storage emptied = OneCopyStorage.open(emptiedFile(name), quotaBytes, false)) {
+            if (!Move.eraseRead(emptied, hosted)) return;
+        }
+        OneCopyStorage.delete(emptiedFile(name));
     }
 
     private Path refusedToken(String name) throws Problem {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
+    /** A reader that acknowledges at once needs no pins. */
+    private static final long PIN_AFTER_MILLIS = 250;
+
     /** Told that an acknowledgement is durable, or why it is not. */
     @FunctionalInterface
     public interface Receipt {
@@ -52,6 +55,7 @@ public final class MailboxCursor {
     private final Source inDrop;
     private final Timer retry;
     private final Timer closeAgain;
+    private final Timer pin;
     private final StorageJobs jobs;
     private final MailStore.Pass pass;
     private final AckQueue acks;
@@ -65,6 +69,7 @@ public final class MailboxCursor {
     private @Nullable Runnable afterFirstLetters;
     private long shownUpTo;
 
+    private boolean pinning;
     private boolean closing;
     private boolean begun;
     private boolean ended;
@@ -77,6 +82,7 @@ public final class MailboxCursor {
         closeAgain = loop.timer(() -> {
             if (!loop.router().sleep().isEnabled()) closeOtherLogs();
         });
+        pin = loop.timer(() -> acks.afterPending(this::pinShown));
         this.jobs = jobs;
         this.pass = pass;
         direct = new Source(_ -> pass.read());
@@ -145,6 +151,7 @@ public final class MailboxCursor {
 
     private void onFetched(Source source, Fetched result) {
         source.fetching = false;
+        pinSoon();
         if (result.hasSpent) acks.eraseSpent();
         if (ended) return;
         if (source == inDrop && afterFirstLetters != null) {
@@ -163,6 +170,28 @@ public final class MailboxCursor {
         if (ended || closing || store == null || !store.hasOpenLogs()) return;
         closing = true;
         jobs.run(MailStore::closeOtherLogs, this::onClosed, _ -> onClosed(!jobs.isStopped()));
+    }
+
+    private void pinSoon() {
+        MailStore store = jobs.store();
+        if (pinning || jobs.isStopped() || store == null || !store.hasShownToPin()) return;
+        pinning = true;
+        pin.after(PIN_AFTER_MILLIS);
+    }
+
+    private void pinShown() {
+        jobs.run(
+                store -> {
+                    store.pinShown();
+                    return store;
+                },
+                _ -> onPinned(),
+                _ -> onPinned());
+    }
+
+    private void onPinned() {
+        pinning = false;
+        pinSoon();
     }
 
     private void onClosed(boolean mayGoOn) {

@@ -591,7 +591,7 @@ class HostedMailTest extends MailStories {
     }
 
     @ParameterizedTest
-    @CsvSource({"full", "revoked", "revoked meanwhile"})
+    @CsvSource({"full", "revoked", "revoked meanwhile", "revoked meanwhile and deleted"})
     void aMoveThatIsRefusedLeavesOneCopyThatCanMoveLater(String why, @TempDir Path here) throws Exception {
         var directory = new DataDirectory(here);
         var files = new MailFiles(directory, 4 * QUOTA);
@@ -611,7 +611,7 @@ class HostedMailTest extends MailStories {
         quota = 2 * QUOTA;
         reopen();
         Token token = Token.issue(group.root, firstHosts, "tenant", quota);
-        if (why.equals("revoked meanwhile")) {
+        if (why.contains("meanwhile")) {
             var longWrites = new AtomicLong();
             network.tap = (from, _, request) -> {
                 if (from.equals(caller) && request.length > big.length()) longWrites.incrementAndGet();
@@ -631,9 +631,11 @@ class HostedMailTest extends MailStories {
         try (var old = new MailStore(files.openOneCopy(plan))) {
             assertThat(Mail.texts(old)).hasSize(6);
             old.remove(Map.of("a", 0L, "b", 0L, "c", 1L), 0, start);
+            if (why.endsWith("deleted")) old.remove(Map.of("b", 1L, "c", 2L), 0, start);
         }
+        if (why.endsWith("deleted")) files.delete("box");
         try (var moved = new MailStore(moveWith(files, Token.issue(group.root, firstHosts, "another", quota)))) {
-            assertThat(Mail.texts(moved)).containsExactly("unread", "last");
+            assertThat(Mail.texts(moved)).isEqualTo(why.endsWith("deleted") ? List.of() : List.of("unread", "last"));
         }
     }
 

@@ -8,12 +8,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.Position;
+import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.daemon.mail.drop.DropFormat;
 import org.hollowmere.daemon.mail.drop.DropKey;
@@ -21,11 +24,13 @@ import org.hollowmere.daemon.mail.drop.DropSecrets;
 import org.hollowmere.daemon.mail.drop.Envelope;
 import org.hollowmere.daemon.mail.drop.Letter;
 import org.hollowmere.daemon.mail.drop.Postage;
+import org.hollowmere.daemon.mail.hosts.HostedStorage;
 import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.mail.send.Courier;
 import org.hollowmere.lab.faults.LyingHost.Lie;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.HostChannel;
@@ -39,6 +44,7 @@ import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.EncryptionKey;
+import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 
@@ -247,6 +253,29 @@ class DropStoriesTest {
 
             world.sleep(2);
             assertThat(sent.outcome).isEqualTo("not_delivered timeout");
+        });
+    }
+
+    @Test
+    void aResendByAddressDoesNotTakeThePlaceOfALetterThatWasShown() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("s", owner.address(), 0, "key");
+            assertThat(owner.readAll()).hasSize(1);
+            owner.store.pinShown();
+            owner.goAway();
+            var resend = new MailStore.Arrival(
+                    new StoredMessage("again", 0, sender.keys.address(Suite.crypto()), Bytes.ascii("again")),
+                    Bytes.ascii("key"),
+                    new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
+            var next = new MailStore(new HostedStorage(
+                    world.client().network(), () -> {}, owner.keys, world.token(QUOTA), new AtomicLong(), _ -> {}));
+            assertThat(next.store(List.of(resend), world::now, _ -> {})).containsExactly(MailStore.Verdict.SAFE);
+
+            MailStore.Pass pass = next.newPass();
+            assertThat(pass.read()).isEmpty();
+            assertThat(pass.readDrop()).hasSize(1);
         });
     }
 

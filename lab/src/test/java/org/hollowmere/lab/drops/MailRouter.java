@@ -116,6 +116,7 @@ final class MailRouter {
             show(it, it.fetched.remove());
         }
         if (store.hasSpentParcels()) store.remove(Map.of(), shownUpTo, world.now());
+        store.pinShown();
         if (store.hasOpenLogs()) store.closeOtherLogs();
     }
 

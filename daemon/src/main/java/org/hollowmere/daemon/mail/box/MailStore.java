@@ -360,6 +360,16 @@ public final class MailStore implements AutoCloseable {
                 });
     }
 
+    /** Whether {@link #pinShown} may have work. It does not wait. */
+    public boolean hasShownToPin() {
+        return parcels.hasShownToPin();
+    }
+
+    /** Has later runs show the same copies of the keyed messages that were lately shown, and are not yet acknowledged. */
+    public void pinShown() throws StorageFailure {
+        parcels.pinShown();
+    }
+
     public void onReaderGone() {
         own.keep(false);
     }

@@ -83,6 +83,16 @@ public final class Move {
         });
     }
 
+    /** For a file that was emptied after a move was abandoned: erases what had moved. False if the hosts refuse that. */
+    public static boolean eraseRead(Storage file, Hosts hosts) throws StorageFailure {
+        try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
+            return MailStore.unlessRefused(() -> {
+                new Move(hosts, scratch).repeatAcks(file, hosts.floor(Section.PARCELS));
+                return true;
+            });
+        }
+    }
+
     private void load(Storage file) throws StorageFailure {
         hosts.forEachPage(Section.MOVED, this::loadFingerprints);
         file.forEachPage(Section.NOTES, items -> {
@@ -97,14 +107,18 @@ public final class Move {
         long keysFloor = hosts.floor(Section.KEYS);
         file.forEachPage(Section.KEYS, items -> writeAbove(keysFloor, items));
         long floor = hosts.floor(Section.PARCELS);
-        file.forEachPage(Section.MOVED, lists -> {
-            for (Item list : lists) repeatAcks(file, floor, list);
-        });
+        repeatAcks(file, floor);
         file.forEachPage(Section.PARCELS, items -> copyParcels(floor, items));
         writeFingerprints(new byte[0]);
     }
 
     /** Those that the file has had since a move was abandoned. */
+    private void repeatAcks(Storage file, long floor) throws StorageFailure {
+        file.forEachPage(Section.MOVED, lists -> {
+            for (Item list : lists) repeatAcks(file, floor, list);
+        });
+    }
+
     private void repeatAcks(Storage file, long floor, Item list) throws StorageFailure {
         var read = new LinkedHashSet<Name>();
         var notes = new ArrayList<Item>();

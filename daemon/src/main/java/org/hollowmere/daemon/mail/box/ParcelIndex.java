@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
@@ -68,6 +70,9 @@ final class ParcelIndex {
     /** Two threads read and one removes, and each must see what the others have chosen or erased. */
     private final Turns turns = new Turns();
 
+    /** The keyed messages that have lately been shown. */
+    private final BlockingQueue<KeyPin> toPin = new LinkedBlockingQueue<>(KeyPin.MAX_PER_RECORD);
+
     private long nextNumber = 1;
     private long erasures;
     private volatile boolean hasHadGap;
@@ -105,6 +110,18 @@ final class ParcelIndex {
     boolean hasMet(Position parcel, long pass) throws StorageFailure {
         return scratch.number("SELECT count(*) FROM parcels WHERE position = ? AND pass >= ?", parcel, pass) > 0
                 || wasErased(parcel);
+    }
+
+    boolean hasShownToPin() {
+        return !toPin.isEmpty();
+    }
+
+    void pinShown() throws StorageFailure {
+        var unpinned = new ArrayList<KeyPin>();
+        var shown = new ArrayList<KeyPin>();
+        toPin.drainTo(shown);
+        for (KeyPin copy : shown) if (!keys.isAcknowledged(copy) && !originals.isPinned(copy)) unpinned.add(copy);
+        keys.pin(unpinned);
     }
 
     void onGap(String stream, long pass) throws StorageFailure {
@@ -199,6 +216,7 @@ final class ParcelIndex {
                     repeats.add(letter.digest());
                     continue;
                 }
+                if (storage.isRemote() && !note.covers(letter.seq())) toPin.offer(copy);
                 isNew = isNew && novelty.hasMetOldMail && !originals.hasRival(copy);
             }
             if (note.covers(letter.seq())) continue;

@@ -168,7 +168,16 @@ public final class MailFormat implements Format {
 
     /** Whether a verified, sealed record announces a move of as many bytes as its version says. */
     static boolean announcesMove(Entry entry) {
-        return entry.version() > 0 && entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1] == Section.MOVED.ordinal();
+        return entry.version() > 0 && isIn(Section.MOVED, entry);
+    }
+
+    /** Of a verified, sealed record. */
+    static boolean hasPins(Entry entry) {
+        return entry.version() == 1 && isIn(Section.KEYS, entry);
+    }
+
+    private static boolean isIn(Section section, Entry entry) {
+        return entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1] == section.ordinal();
     }
 
     static Position positionOf(RecordId id) {

@@ -191,7 +191,9 @@ public final class MailPolicy implements Policy {
                     .filter(held -> held.length >= entry.bytes().length)
                     .isPresent();
         long burden = burdenOf(grant, holdings);
-        return burden + entry.size() <= leastBurdens.merge(entry.account(), burden, Math::min) + REVOKED_SLACK_BYTES;
+        // Mail can be read without pins, so they must leave room for the keys of its acks.
+        long slack = MailFormat.hasPins(entry) ? REVOKED_SLACK_BYTES / 2 : REVOKED_SLACK_BYTES;
+        return burden + entry.size() <= leastBurdens.merge(entry.account(), burden, Math::min) + slack;
     }
 
     /** What a tenant's records may take once all its mail has been read. */
