@@ -43,5 +43,5 @@ A receipt that waits for all three hosts, or else for a second write to two, wou
 ## What is left
 
 - Two routers that make their first listings at the same moment can disagree about such a parcel. One shows it, and the other finds it absent.
-- A parcel that a killed run has had *kept* at one host only outranks its void when that host returns. That takes two killed runs, each with a write that reached a single host.
+- A parcel that a killed run has had *kept* at one host only outranks its void when that host returns. That takes two killed runs, each with a write that reached a single host. Only bac96f4a wrote such parcels: [they are no longer needed](erasing-only-by-acks.md).
 - With more than 16,384 runs or hours of unread mail, or at hosts that refuse every write, nothing is closed. The mail can still be read.

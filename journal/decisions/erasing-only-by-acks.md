@@ -27,7 +27,9 @@ None of these was built.
 
 ## What the search found
 
-On bac96f4a's code, `MailSearchTest` finds mail shown after its ack, twice, out of order, without `again` and under another reader's label.
+On bac96f4a's code, `MailSearchTest` finds mail shown after its ack, twice, out of order, without `again` and under another reader's label. With those rules off, since each ends a story, it finds a loss in 3 of 50 seeds and a shut drop in one. It does not reach refused moves, or the thousands of acks that a revoked token needs.
+
+On real processes, the plans `two` and `five` of the suite `drops` each ran to their end once, side by side, and kept every rule that they check. That was before keyed messages were pinned after their showing.
 
 **Wrong guesses.** That a copy which a pass had chosen was one that its reader had seen: with little credit it had only been fetched, and an ack from another connection lost it (seed 112).
 That any copy which a run has confirmed can stand for later ones: a repeat then prolonged its key, and swallowed a message of the ninth day.
