@@ -21,13 +21,14 @@ Read by a model that wrote none of them, and none of the fixes. Tests that were 
 | the harness | A host has half the time to serve again. New rules for backlogs, full hosts and upgrades. A cancelled connection is closed | Stricter |
 | `Driver`, `Launcher`, `Hosts` | The ramp pauses after the floodfills. On several machines the others run under `nice` | No rule changed, but **the conditions are kinder**. Such runs cannot be compared with earlier ones, and say less about floodfills on full cores |
 | `ChatStory` | When faults end, a user's idle machines run too | Rightly changed: what was written on one is sent only then |
-| `verify/office` | A case starts again if LibreOffice itself fails, up to six times for each worker | A wrong copy is never tried again. One that crashed LibreOffice only now and then would be printed, and could pass |
+| `verify/office` | A case starts again if LibreOffice itself fails, up to 30 times for each worker | **Looser than when it was added**, which was after `bac96f4a`. A wrong copy is never tried again. One that crashed LibreOffice only now and then would be printed, and could pass |
+| the promise T3 | A reply reaches its readers "until it expires or is deleted" | Narrower words, as T1 has for tips. No rule changed |
 | `BrowseIT`, `OperatingIT`, `SleepIT`, `OldMailTest`, `newsroom_pages.py` | More steps, releases or assertions | Stricter |
 | the fuzzer's limit on allocation | A target may have its own | As strict: only the new `cleaners` does |
 | `AliasTest`, `ChatTest`, `ComposerTest`, `CongestedRequestsTest`, `DropStoriesTest`, `FullTableTest`, `HerdingTest`, `LoadTest`, `PastedInputTest`, `SlotsTest`, `SyncFloodTest`, the rest of `HostedMailTest` | Helpers were drawn out | As strict: the same numbers and seeds |
-| `AdministrationTest`, `GroupFolderTest`, `App`, `FakeDrops`, `FakeGroup`, `FakeTransports`, `Owner`, `Script`, `Sender`, `StoryRun`, `VirtualBridges`, `World`, the event `starve` | New signatures, options with the old default, and mended fixtures | As strict |
+| `AdministrationTest`, `GroupFolderTest`, `App`, `FakeDrops`, `FakeGroup`, `FakeSocket`, `FakeTransports`, `MailRouter`, `Owner`, `Script`, `Sender`, `SimNetwork`, `StoryRun`, `VirtualBridges`, `World`, the event `starve` | New signatures, options with the old default, and mended fixtures | As strict |
 
-The reading ends at `09ae0a11`.
+The reading ends at `1cc1c9db`.
 
 ## Fixes that were tried on real processes
 
