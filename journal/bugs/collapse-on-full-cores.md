@@ -1,8 +1,9 @@
 # Routers that share full cores do not recover from a large outage
 
-    Findings: new
+    Findings: K13, K54
     Status: open
-    Test: ./hollowmere sim scenarios/everyday.json --routers 100, with routers_per_core 40 and packet_us 70
+    Test: RebuildStormTest, SlowRoutersTest, SlowNeighboursTest; taskset -c 0,1 ./hollowmere bench scenarios/starved/busy-cores.json
+    Found by: a model rehearsing the run of 40,000, at 7445290d
 
 446 real routers on 24 cores lost a fifth of their number, [twice](../measurements/forty-thousand-real.md). The other machines stayed full for as long as the runs lasted, nearly three minutes, and 30 to 38% of all messages failed, explicitly.
 Promises 4 and 5 broke, and [promise 1's time limit](outcomes-late-on-full-cores.md).
@@ -18,4 +19,18 @@ On those machines the network's own forwarding also competes for the cores. Its 
 **What limits it.** Repairs need two to three times a calm network's CPU. Once cores are full, live tunnels are given up and over half of all builds are refused, so the need for repairs never falls: 68,000 builds a second went on to the end, where 3,000 are usual.
 
 Slower gossip while neighbours are late was tried again, on 208 simulated routers with 27 floodfills, at 33 and at 37 to a core. It cut the directory's bytes to a third, but 92% and 99% of messages still failed, where all had. It was not kept.
-The next thing to try is to give up no tunnel, and build none that can wait, while most neighbours are late.
+
+## The cause, and its cure in small networks
+
+The busiest routers fell seconds behind, and everybody took them for dead. Dialling, auditing and replacing them kept them behind. Now [timeouts that destroy state follow how late live neighbours answer](../decisions/slowness-is-not-death.md), which has the figures, the costs and what failed.
+
+Sixty simulated routers never recovered on any of ten seeds. They now recover in about a minute on all of thirty, and break no promise.
+
+**How promise 5 broke.** In five simulated collapses, no reserved cell was dropped and no build went unanswered. All 22 violations were of the checker's third rule: accepted messages timed out over a minute after the last fault.
+So were the ten that were read of the real run. They end with the collapse, but [a network that stays starved still accepts too much](starved-routers-accept-and-time-out.md).
+
+**Why it is still open.**
+
+- **Neither 446 nor 40,000 real routers were run again.** No run with the cure had over 100 routers, so none had a large table.
+- On real processes, one of three seeds missed promise 4 by 0.3 s. That is [the restart on busy cores](many-destinations-restart.md), whose test is expected to fail.
+- While it recovers, a few lookups say `not_found` of a destination that is online (K39). Presumably its renewals were too late.

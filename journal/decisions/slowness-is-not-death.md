@@ -43,6 +43,37 @@ Each row adds to the one before. About 7,000 messages count in the first three, 
 The first step alone ends the collapse. The third was a surprise: starved relays measured their lines as narrow, and sent 4,000 notices to leave, where 60 are left. The second step's gain in failures is within the noise,
 but it cut the tunnels lost to missed echoes and loops from about 300 to 10. Seeds differ by a factor of five or more, so the last three rows are hardly apart either. The sixth was needed for safety: see below.
 
+## New seeds
+
+On seeds 101 to 120, which had no part in the choices, no promise broke. But the slowest restart took 44.98 s. From 62 to 782 of about 7,000 messages failed.
+From 60 to 80 s after the fault, the mean of packets was 1.05 times that of the same seeds with no fault, and builds were half as many.
+
+## Real processes
+
+The same file under `bench`, on two cores that were 50 to 55% busy when calm. The routers keep one of the two, so the starvation is milder than in the simulator, and most of the overload is from twelve JVMs that start at once.
+So the old code breaks promise 4 there, but **does not collapse for good**. A larger real plan that does is still wanted. One run each; the first was of bac96f4a's router.
+
+| | seed | failed | restarts over 45 s | the slowest, s | live tunnels given up | packets a second: before the fault, and 60 to 120 s after |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 1 | 14 | 22 of 41 | 56.1 | 33 | 3,074; 3,520 to 4,722 |
+| after | 1 | 0 | 0 | 35.3 | 0 | 3,008; 3,364 to 3,948 |
+| | 7102 | 0 | 0 | 44.1 | 0 | 2,916; 3,591 to 4,073 |
+| | 7103 | 0 | **2 of 43** | **45.3** | 4 | 2,920; 3,750 to 4,088 |
+
+That is up to 1.4 times the earlier packets, where the aim was 1.25. The offered load is still growing when the fault begins, and no real run without a fault was made to compare with.
+
+## What it costs
+
+100 simulated routers, a warm-up of 60 s, seeds 9701 to 9712, bac96f4a and a5c530c2 in turn. The latter has other fixes too. No message failed and no promise broke. `everyday` ran for 200 s, and `storm` for 240, so without its second loss.
+
+| | p99 before, ms: median (worst) | after | packets a second for each router: before, after |
+| --- | --- | --- | --- |
+| `everyday` | 1,382 (1,543) | 1,396 (1,515) | 56.4, 57.0 |
+| `storm` | 1,460 (1,620) | 1,477 (1,590) | 68.2, 69.2 |
+| `outage` | 1,960 (3,423) | 1,923 (3,271) | 161.8, 162.2 |
+
+Among slow neighbours, a dead one keeps its links for up to 15 s, or 25 s if it had dialled.
+
 ## What lost
 
 All are alternatives to the last row, on the same ten seeds.
@@ -62,7 +93,7 @@ Such answers no longer count, and `OutageCheck` looks back, and holds, for as lo
 
 - **One budget for all repair and retry.** Each layer still has its own. They now share one measure of delay.
 - **Dropping stale work unread.** A starved router still answers dials and builds that were given up long ago. The main socket has no arrival times.
-- **Two strikes for a floodfill.** One failed ping still removes it. False deaths fell to none without that, but returned when queues passed 15 s.
+- **Two strikes for a floodfill.** One failed ping still removes it. False deaths end with the overload now, but there were still 160 in and just after two minutes with a third of the CPU.
 - A router without the time pings 14 peers every 0.7 s, and discards answers that take over 3 s. That is most of the pings in a recovery.
 - [Fewer lists in an outage](lists-in-an-outage.md) was not taken. With 2,400 floodfills a hurried round still fetches lists, which 60 routers cannot show.
 - Nothing was run with two hostile subnets that keep the worst delay at 4 s. [The threat model](../../docs/threats/relays.md#late-neighbours) has what they should gain.
