@@ -37,3 +37,5 @@ At 635b8825, with seed 83001, empty hosts took 109 to 157 s in `two`, and one wi
 | empty | 36, and 63 and 70 for new hosts |
 
 That is one run. The hypervisor took far less of the cores than in the first table, and neither the old code nor `chat` and `two` were run beside it. So it does not show what each change gains.
+
+With the log's rereading bounded, and the plan's wait back at two minutes, `five` kept every rule with seed 5301 on four cores. None of 19,382 messages failed, and all hosts served 13 to 29 s after each kill, wipe, old disk or replacement.
