@@ -63,6 +63,14 @@ class HiddenMembersTest {
     }
 
     @Test
+    void aFolderIsNoBackupAndMembersAreNumberedAsPeopleCount() throws IOException {
+        try (Screening screening =
+                screen(zip("2021~/page-10.txt", "c", "2021~/page-2.txt", "b", "2021~/Page-01.txt", "a"))) {
+            assertThat(unzipped(bytesOf(screening))).isEqualTo("abc");
+        }
+    }
+
+    @Test
     void anArchiveOfHiddenFilesIsNotSentEmpty() throws IOException {
         assertThat(screen(zip(".evidence/a.txt", "Text")).isHeldBack()).isTrue();
     }

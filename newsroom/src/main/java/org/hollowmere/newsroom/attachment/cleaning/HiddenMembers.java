@@ -9,10 +9,14 @@ import java.util.regex.Pattern;
 
 /** The members of an archive that a file manager does not show, so that their owner packed them unawares. */
 final class HiddenMembers {
-    /** Dot files, the locks and backups of editors, and what Windows and macOS keep in folders. */
-    private static final Pattern HIDDEN_STEP = Pattern.compile("(?is)\\.(?!\\.?$).*|~\\$.*|.*~|#.*#|(~|lu).*\\.tmp"
+    /** Dot files, the locks of editors, and what Windows and macOS keep in folders. */
+    private static final Pattern HIDDEN_STEP = Pattern.compile("(?is)\\.(?!\\.?$).*|~\\$.*"
             + "|(eh)?thumbs(_vista)?\\.db(:.*)?|desktop\\.ini|\\$RECYCLE\\.BIN|System Volume Information"
             + "|.*\\WZone\\.Identifier|__MACOSX|Icon\\r|@eaDir");
+
+    /** No folder is one. In Windows's code pages for East Asia, a folder's last letter may end in the byte of a tilde. */
+    private static final Pattern BACKUP =
+            Pattern.compile("(?is)(.*[/\\\\])?([^/\\\\]*(?<=\\p{ASCII})~|#[^/\\\\]*#|(~|lu)[^/\\\\]*\\.tmp)");
 
     /** Where Word's lock file, and Excel's, have the length of the name in UTF-16. */
     private static final int[] WIDE_NAME_AT = {54, 55};
@@ -26,7 +30,7 @@ final class HiddenMembers {
             end += step.length() + 1;
             if (HIDDEN_STEP.matcher(step).matches() || marked.contains(path.substring(0, end))) return true;
         }
-        return false;
+        return BACKUP.matcher(path).matches();
     }
 
     /** Notes whom it names, so that the other members are searched for them. */
