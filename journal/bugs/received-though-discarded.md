@@ -11,4 +11,4 @@
 
 **Fix.** Messages are numbered for each recipient, and a post names up to eight ranges that have come whole. Nothing is inferred.
 
-**Cost.** Up to 350 bytes a post. A writer can guess at a block. Messages that were sent before the upgrade, or whose range's last message their writer has erased, may stay "stored".
+**Cost.** Up to 350 bytes a post. A writer can guess at a block. Of the messages that were sent before the upgrade, only the last eight to each person can still become "received".

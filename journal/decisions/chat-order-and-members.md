@@ -14,3 +14,5 @@ The options that lost were reasoned about, and not built.
 
 **The search.** `ChatSearchTest` plays four people on five machines, with the real files, commands, sender and inbox, and no threads. It leaves out expiry, the quota for strangers, and a founder who erases a group or moves.
 Its first rule was that a leaver stays out unless the founder names him afterwards. Five of 40 seeds broke that: the founder had removed him and added him anew, and he left before fetching either. Everyone agreed that he was in, and he was shown the invitation, so the rule now allows that. The second row says why.
+About one seed in 250 then left part of a leaving unsent on a machine that its user had moved from. No message could mend that, so the guide warns of it, and the search lets that machine finish.
+Of seeds 1,000 to 10,999, one then failed: a block had discarded a list, and an older one came after `/unblock`. A discarded list now also ends those that it replaces.

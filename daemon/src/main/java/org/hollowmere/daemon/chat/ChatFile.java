@@ -50,7 +50,10 @@ final class ChatFile implements Closeable {
             "CREATE TABLE seen (person INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL,"
                     + " post TEXT NOT NULL, changed INTEGER NOT NULL)",
             "CREATE INDEX seen_by_person ON seen (person)",
-            "CREATE TABLE tombstone (hash BLOB PRIMARY KEY, contact INTEGER NOT NULL, last_day INTEGER NOT NULL)",
+            "INSERT INTO seen SELECT sender, 0, 0, post, id FROM (SELECT sender, post, id, row_number() OVER"
+                    + " (PARTITION BY sender ORDER BY id DESC) AS age FROM message WHERE whole AND sender != 0) WHERE age <= 8",
+            "CREATE TABLE tombstone (hash BLOB PRIMARY KEY, contact INTEGER NOT NULL, last_day INTEGER NOT NULL,"
+                    + " number INTEGER)",
             "CREATE INDEX tombstone_by_contact ON tombstone (contact)");
 
     final Database database;
@@ -70,7 +73,7 @@ final class ChatFile implements Closeable {
         groups = new Groups(database, book, tombstones);
         history = new History(database, clock, tombstones);
         receipts = new Receipts(database);
-        outbox = new Outbox(database, clock);
+        outbox = new Outbox(database, clock, tombstones);
     }
 
     static ChatFile open(Path file, InstantSource clock) throws IOException {

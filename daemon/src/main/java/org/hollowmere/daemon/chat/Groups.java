@@ -13,8 +13,8 @@ import org.hollowmere.store.sql.Database;
  * so the order in which lists and leavings come does not matter.
  */
 record Groups(Database database, AddressBook book, Tombstones tombstones) {
-    /** Of one person, from groups in which we do not know them to be. They fit in what a contact counts for. */
-    private static final int MAX_EARLY_LEAVINGS = 32;
+    /** Of one person, about groups in which we do not know them to be. They fit in what a contact counts for. */
+    private static final int MAX_EARLY_TOMBSTONES = 32;
 
     /** Empty unless we are in it. */
     Optional<Long> ownInvitation(Contact group) throws IOException {
@@ -89,8 +89,16 @@ record Groups(Database database, AddressBook book, Tombstones tombstones) {
             return true;
         }
         tombstones.add(ended, person.id());
-        tombstones.keepNewest(person.id(), MAX_EARLY_LEAVINGS);
+        tombstones.keepNewest(person.id(), MAX_EARLY_TOMBSTONES);
         return false;
+    }
+
+    /** Or a list that it replaces could come after the block has ended, and give us members who have been removed. */
+    void onBlocked(String groupKey, Contact founder, MemberList list) throws IOException {
+        for (long replaced :
+                list.lineage().stream().skip(1).limit(MAX_EARLY_TOMBSTONES / 2).toList())
+            tombstones.add(Tombstones.ofList(groupKey, replaced), founder.id());
+        tombstones.keepNewest(founder.id(), MAX_EARLY_TOMBSTONES);
     }
 
     void leave(Contact group, long invitation) throws IOException {

@@ -161,6 +161,8 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
     }
 
     void erase(Message message) throws IOException {
+        for (Outbox.Delivery delivery : new Outbox(database, clock, tombstones).of(message))
+            tombstones.addNumber(Tombstones.ofDelivery(delivery.person(), message.post), delivery.number());
         eraseWhere("id", message.id);
     }
 

@@ -12,7 +12,7 @@ import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
 
 /** How far each of our messages has come, for each of its recipients. */
-record Outbox(Database database, InstantSource clock) {
+record Outbox(Database database, InstantSource clock, Tombstones tombstones) {
     private static final String SELECT = "SELECT message, person, state, parts_stored, until, number FROM delivery ";
 
     enum State {
@@ -98,11 +98,13 @@ record Outbox(Database database, InstantSource clock) {
                 person.id(),
                 History.SELF,
                 seen.last());
-        if (last.isEmpty()) return;
         String mark = "UPDATE delivery SET state = 'RECEIVED' WHERE state != 'RECEIVED' AND person = ? AND ";
-        long number = last.get().number;
-        if (number == Post.NO_NUMBER) database.update(mark + "message = ?", person.id(), last.get().message);
-        else database.update(mark + "number BETWEEN ? AND ?", person.id(), number - seen.count() + 1, number);
+        long number = last.isPresent()
+                ? last.get().number
+                : tombstones.numberOf(Tombstones.ofDelivery(person.id(), seen.last()));
+        if (number != Post.NO_NUMBER)
+            database.update(mark + "number BETWEEN ? AND ?", person.id(), number - seen.count() + 1, number);
+        else if (last.isPresent()) database.update(mark + "message = ?", person.id(), last.get().message);
     }
 
     private static Delivery read(ResultSet row) throws SQLException {

@@ -31,6 +31,7 @@ record Receiver(ChatFile file) {
                 if (!isBlocked
                         || (group.isPresent()
                                 && file.groups.ownInvitation(group.get()).isPresent())) setMembers(sender, post, group);
+                else discardMembers(sender, post);
             }
             case LEAVE -> {
                 if (heedLeaving(sender, post)) save(group.orElseThrow(), sender, post);
@@ -98,6 +99,11 @@ record Receiver(ChatFile file) {
         } catch (Malformed _) {
             return Optional.empty();
         }
+    }
+
+    private void discardMembers(Contact founder, Post post) throws IOException {
+        Optional<MemberList> list = newList(post, founder.key());
+        if (list.isPresent()) file.groups.onBlocked(post.group(), founder, list.get());
     }
 
     private void setMembers(Contact founder, Post post, Optional<Contact> known) throws IOException {

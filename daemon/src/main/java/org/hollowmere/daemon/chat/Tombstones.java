@@ -26,6 +26,19 @@ record Tombstones(Database database, InstantSource clock) {
         return hash("chat list", group, Long.toString(list));
     }
 
+    static byte[] ofDelivery(long person, String post) {
+        return hash("chat delivery", Long.toString(person), post);
+    }
+
+    /** Of a message of ours, by which a receipt may name a range of others. */
+    void addNumber(byte[] hash, long number) throws IOException {
+        database.update("REPLACE INTO tombstone VALUES (?, ?, ?, ?)", hash, NO_CONTACT, today() + KEPT_DAYS, number);
+    }
+
+    long numberOf(byte[] hash) throws IOException {
+        return database.number("SELECT number FROM tombstone WHERE hash = ?", (Object) hash);
+    }
+
     boolean has(byte[] hash) throws IOException {
         return database.number("SELECT 1 FROM tombstone WHERE hash = ?", (Object) hash) == 1;
     }
@@ -36,7 +49,7 @@ record Tombstones(Database database, InstantSource clock) {
 
     /** It is also kept for as long as that contact is. */
     void add(byte[] hash, long contact) throws IOException {
-        database.update("REPLACE INTO tombstone VALUES (?, ?, ?)", hash, contact, today() + KEPT_DAYS);
+        database.update("REPLACE INTO tombstone VALUES (?, ?, ?, NULL)", hash, contact, today() + KEPT_DAYS);
     }
 
     void keepNewest(long contact, int count) throws IOException {

@@ -11,8 +11,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** {@code -Dhollowmere.stories=N} plays more. Each commit is synced, so give it a {@code java.io.tmpdir} in memory. */
 @Tag("slow")
 class ChatSearchTest {
+    private static final long OLD_LIST_AFTER_A_BLOCK = 8784;
+
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("hollowmere.stories", 30)).map(Seeds::of);
+        return LongStream.concat(
+                LongStream.of(OLD_LIST_AFTER_A_BLOCK),
+                LongStream.range(0, Long.getLong("hollowmere.stories", 30)).map(Seeds::of));
     }
 
     @ParameterizedTest

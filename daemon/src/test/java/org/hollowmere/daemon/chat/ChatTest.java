@@ -136,6 +136,17 @@ class ChatTest extends ThreePeople {
     }
 
     @Test
+    void erasingAMessageDoesNotHideTheReceiptsOfThoseBeforeIt() throws Exception {
+        ada.types("/to ben", "Kept", "Erased");
+        ada.types("/delete 2");
+        ben.awaits(2);
+        ben.types("/to ada", "Yes");
+        ada.awaits(1);
+
+        assertThat(ada.types("/to ben", "/history")).contains("Kept\n    Received");
+    }
+
+    @Test
     void whatABlockHasDiscardedIsNeverCalledReceived() throws Exception {
         ada.types("/group #desk ben");
         ben.awaits(1);

@@ -55,6 +55,15 @@ class OldChatTest extends ThreePeople {
     }
 
     @Test
+    void itStillOwesTheReceiptsOfWhatItHadRead() throws Exception {
+        try (var file = ChatFile.open(ada.file(), InstantSource.system())) {
+            assertThat(file.receipts.owedTo(file.book.named("ben").orElseThrow()))
+                    .hasSize(3)
+                    .contains(new Post.Seen(file.history.get(3).orElseThrow().post(), 1));
+        }
+    }
+
+    @Test
     void whatItHadBegunToSendArrivesWhole() throws Exception {
         byte[] ledger = "0123456789".repeat(30_000).getBytes(StandardCharsets.UTF_8);
         var firstPart = new WireWriter().bytes(new byte[] {-1, 'c', 'h', 'a', 't', 1, 1});
