@@ -38,3 +38,19 @@ With its wait, `theFilesOfAReply…` never meets hosts that are still recovering
   A trace showed the stream ending normally, and getting a slow reader's two hours, as any such upload does. The first guess was that the browser left too early, and letting it stay until it is refused made the test fail every time. The upload is now 128 MiB.
 
 The last two keep their assertions and limits.
+
+## After bac96f4a
+
+All ran on full cores, beside other tests and networks.
+
+| test | runs | failed |
+| --- | --- | --- |
+| [`MailHostsIT`](../bugs/newer-record-thrown-away.md) | 30 | 0 |
+| [`AbandonedStreamTest`](../bugs/test-clock-outran-the-kernel.md), with packets dropped on loopback | 30 | 0 |
+| [`MailboxesTest.norTheReaderThatCameBeforeIt`](../bugs/test-held-no-loader.md) | 240 | 0 |
+| [`HiddenServerTest.soTheyDoIfItsListNamesMostRelays`](../bugs/restart-draws-a-guard.md) | 300 seeds | 0, but the leak was real |
+| `LoadTest.overloadNeitherCollapsesNorLasts` | 30 seeds | [14](../bugs/narrow-gateways-are-underused.md) |
+| `RouterLoopTest` | 30 | 0 |
+
+`HostedMailTest.aLateMessageThatCannotBeDeletedAtOnce…` failed in one whole check. Its fixture moves the clock at the mailbox's next call. By reading, that was the *last* write reaching its third host late, so the message was late before it was written, and nothing had to be taken back.
+The clock now moves only once the store has looked at the deadline. No assertion changed.

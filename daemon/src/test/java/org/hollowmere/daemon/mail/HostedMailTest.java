@@ -132,8 +132,10 @@ class HostedMailTest extends MailStories {
 
     @Override
     void freezeDuringTheNextWrite() {
+        isLateArrivalJudged = false;
         network.tap = (from, _, _) -> {
-            if (from.equals(caller)) clock.set(2 * MINUTE);
+            // The last write may only now be reaching its third host.
+            if (from.equals(caller) && isLateArrivalJudged) clock.set(2 * MINUTE);
         };
     }
 

@@ -48,6 +48,9 @@ abstract class MailStories {
     MailStore store;
     long quota = QUOTA;
     /** Of the messages that {@link #late} makes. */
+    /** Whether the store has looked at the deadline of an arrival that is to be {@link #late}. */
+    volatile boolean isLateArrivalJudged;
+
     final AtomicLong clock = new AtomicLong();
 
     private int keysSent;
@@ -396,7 +399,11 @@ abstract class MailStories {
     }
 
     Arrival late(Arrival arrival) {
-        return new Arrival(arrival.stored(), arrival.key(), Mail.deadline(clock::get));
+        return new Arrival(arrival.stored(), arrival.key(), Mail.deadline(() -> {
+            long now = clock.get();
+            isLateArrivalJudged = true;
+            return now;
+        }));
     }
 
     /** Sends new keys until no more are taken, and returns how many were. The reader acknowledges all. */
