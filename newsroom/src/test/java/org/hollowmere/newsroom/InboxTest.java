@@ -10,6 +10,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sorting threads on a desk, and what colleagues' deletions do to it. */
 @Tag("slow")
@@ -249,6 +251,21 @@ class InboxTest {
                     .map(file -> String.valueOf(file.getFileName()))
                     .containsExactlyInAnyOrder("messages.txt", "2-messages.txt", "messages.txt.draft");
             assertThat(out.resolve("messages.txt")).content().contains("first");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/saved-text-poses-as-a-reply.md")
+    void noLineOfASourceWrapsWhenItsTranscriptIsPrinted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "Hello" + "\t".repeat(60) + " Ben, January 9, 2027");
+            newsroom.sync(ada);
+            Export.write(ada, source.thread().id(), root.resolve("out"));
+
+            assertThat(Files.readAllLines(root.resolve("out/messages.txt")))
+                    .allMatch(line -> line.replace("\t", " ".repeat(8)).length() <= 80);
         }
     }
 
