@@ -9,6 +9,6 @@
 
 **Cause.** Only the keys were borrowed, and the two inboxes were compared for replies alone.
 
-**Fix.** The command names each thread in which the former desk has a tip that this one lacks and does not know to be deleted, expired ones too. It fails if the hosts have shown such a tip and it did not open.
+**Fix.** The command names each thread in which the former desk has a tip that this one lacks, even an expired or deleted one. It fails if the hosts have shown such a tip and it did not open.
 
 **What it costs.** Such a tip is saved with `desk read`, and does not come into the new inbox.

@@ -9,4 +9,4 @@
 
 **Cause.** Threads of which the new desk had no letter were left out, on the guess that it had deleted them.
 
-**Fix.** They are left out only if the hosts have shown the reply's tombstone. It costs nothing.
+**Fix.** They are named too.

@@ -16,6 +16,7 @@
 | bac96f4a | nothing in 260 s |
 | the first change alone | 0.26 MB in 260 s |
 | both | 1.57 MB in 170 s, and nothing in the next 90 s |
+| both, with a queue of 40 kB | all of it in 260 s |
 
 **What is left.** In those 90 s the line's queue stood at 14 s. That was not traced. Earlier in the run, up to three fragments in four were repeats, so the streams' timers are the suspect.
 

@@ -105,7 +105,7 @@ class UnopenedTipTest {
     }
 
     @Test
-    void aSecondRecoveryNamesNoThreadThatWasDeletedSince() throws Exception {
+    void aRecoveryNamesAThreadThatWasDeletedFromTheHosts() throws Exception {
         newsroom.confirm(source, "tip");
         newsroom.sync(ada);
         newsroom.connect(ada).reply(source.thread().id(), "reply");
@@ -115,8 +115,10 @@ class UnopenedTipTest {
 
         assertThat(newsroom.connect(ben).recover(ada)).isTrue();
 
-        assertThat(ben.inbox().lackingRepliesOf(ada.inbox())).isEmpty();
-        assertThat(ben.inbox().lackingTipsOf(ada.inbox())).isEmpty();
+        assertThat(ben.inbox().lackingRepliesOf(ada.inbox()))
+                .containsExactly(source.thread().id());
+        assertThat(ben.inbox().lackingTipsOf(ada.inbox()))
+                .containsExactly(source.thread().id());
     }
 
     private JournalistStore takeOver() throws Exception {

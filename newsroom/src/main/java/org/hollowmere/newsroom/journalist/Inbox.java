@@ -307,18 +307,14 @@ public final class Inbox {
         return unchanged;
     }
 
-    /** The threads of which the {@code other} has a reply that this one lacks, unless it went with its whole thread. */
+    /** The threads of which the {@code other} has a reply that this one lacks. */
     public List<ThreadId> lackingRepliesOf(Inbox other) {
-        return threadsLacking(
-                other,
-                entry -> entry.reply()
-                        && !(seen.isIn(State.DELETED, entry.id())
-                                && index.entriesOf(entry.thread()).isEmpty()));
+        return threadsLacking(other, Entry::reply);
     }
 
-    /** The same for tips, unless they are known to be deleted. */
+    /** The same for tips. Deleted ones count too, since a thief may have deleted them. */
     public List<ThreadId> lackingTipsOf(Inbox other) {
-        return threadsLacking(other, entry -> !entry.reply() && !seen.isIn(State.DELETED, entry.id()));
+        return threadsLacking(other, entry -> !entry.reply());
     }
 
     /** Whether the hosts have shown this desk one of the {@code other}'s tips, and it did not open. */
