@@ -10,21 +10,27 @@ Written by `scripts/journal-index`.
 - [Text behind a picture leaves without a question](covered-text-is-not-found.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [A flood makes the hosts erase an unfetched tip that is past its date](flood-ends-a-tips-grace.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
+- [A relay that has not measured its line accepts more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)
 - [An ack that is sent again after a restart can erase another router's stream with the same label](repeated-ack-erases-twins-mail.md)
+- [In a saved transcript, a source's text can pose as a colleague's reply](saved-text-poses-as-a-reply.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
+- [With a third of the CPU that they need, routers accept messages and let them time out](starved-routers-accept-and-time-out.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [Transfers leave a slow line idle, and at 128 kbit/s a chat's file hardly moves](transfers-leave-a-slow-line-idle.md)
+- [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
@@ -54,6 +60,7 @@ Written by `scripts/journal-index`.
 - [An ack of mail that another router had shown was answered, and erased nothing](ack-at-other-router-is-ignored.md)
 - [An ack erased a repeat whose original had not been pinned](ack-erases-an-unpinned-repeat.md)
 - [One peer could fill the heap with records of ACKs](ack-records-fill-the-heap.md)
+- [After a restart a resend took the place of a message that had been shown, and outlived its ack](ack-spares-a-shown-message.md)
 - [The key of an acknowledged message was forgotten while its letter had others left](acked-key-forgotten-after-restart.md)
 - [Mail that was acknowledged at another router was shown from the cache](acked-mail-shown-from-cache.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
@@ -96,6 +103,8 @@ Written by `scripts/journal-index`.
 - [A burst of connections to one name was told that the router was not ready](burst-to-a-name-is-not-ready.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
+- [A key that had been started could be cancelled](cancel-after-start-lifts-the-guard.md)
+- [Cancelling a key of bac96f4a made its seat look vacant](cancel-forgets-healthy-host.md)
 - [After Cancel, a tip that had arrived was called unsent](cancelled-tip-called-unsent.md)
 - [Three lying floodfills captured a router's table for good](captured-table.md)
 - [A contact card could also be the far end of a source's tunnel](card-as-far-end.md)
@@ -151,6 +160,8 @@ Written by `scripts/journal-index`.
 - [A source who deleted replies had a new tip shown before an older reply](deleted-replies-disorder-tips.md)
 - [Deleting a reply made an older tip look like the last word](deleted-reply-hides-an-answer.md)
 - [A reply that the source had deleted left no gap on a colleague's desk](deleted-reply-leaves-no-gap.md)
+- [A merged cell swallowed the row after a deleted one](deleted-row-breaks-merged-cells.md)
+- [Accepting a deleted row changed the sums below it](deleted-row-changes-sums.md)
 - [Acknowledged mail and deleted records stayed in the database file](deleted-rows-stay-on-disk.md)
 - [A deleted thread's unsent files came back](deleted-thread-keeps-unsent-files.md)
 - [Delivered messages stayed in memory](delivered-messages-kept.md)
@@ -202,6 +213,7 @@ Written by `scripts/journal-index`.
 - [A backup that failed left a copy of the desk](failed-backup-leaves-draft.md)
 - [A failed `keys export` left an empty file, which blocked the next try](failed-export-blocks-retry.md)
 - [Without hard links, one failed sync left a replaced database in free blocks](failed-mark-leaves-old-database.md)
+- [A reply that failed or was killed left files on the hosts that nobody could delete](failed-reply-leaves-its-files.md)
 - [After a salvage had failed, a desk erased an intact letter, and a host wrote on or stayed closed](failed-salvage-spreads-damage.md)
 - [A failed Save marked letters as read](failed-save-marks-read.md)
 - [A script was told "nothing was sent", and its text went later](failed-script-sends-later.md)
@@ -242,6 +254,7 @@ Written by `scripts/journal-index`.
 - [One hostile host could hide from a source what a removed host and another had lost](forged-takeover.md)
 - [`publish` dropped a silent host that the others had forgotten](forgotten-host-dropped.md)
 - [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
+- [A cleaned form lost its dates](form-loses-its-dates.md)
 - [Founding mail hosts in a network that had just started failed, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
@@ -402,6 +415,7 @@ Written by `scripts/journal-index`.
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
 - [Each outage showed an unlisted router to two more relays](outages-add-up.md)
+- [A desk did not warn when it failed to fetch an overdue tip's files](overdue-files-fail-in-silence.md)
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
 - [An unconfirmed tip that a journalist had deleted could not be sent again](page-cannot-resend-a-deleted-tip.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
@@ -434,6 +448,7 @@ Written by `scripts/journal-index`.
 - [A minority that answered first set the clock for a moment](quick-liars-set-the-clock.md)
 - [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
+- [A message that had been read stayed "stored"](read-message-is-never-received.md)
 - [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
 - [On real processes an outage's p99 was ten times the floor](real-outage-is-slow.md)
 - [A receipt could precede the erasure that it stands for](receipt-before-erasure.md)
@@ -443,11 +458,13 @@ Written by `scripts/journal-index`.
 - [`desk recover` let a removed journalist erase the desk that stays](recover-follows-links.md)
 - [`desk recover` said that it had every tip, and left one in the former desk](recover-leaves-tip-in-old-backup.md)
 - [`desk recover` did not name a reply whose tip had expired](recover-omits-reply-of-expired-tip.md)
+- [`desk recover` did not name a tip that a thief had deleted](recover-omits-tip-deleted-by-thief.md)
 - [`desk recover` did not retry what an earlier version had passed over](recover-skips-earlier-items.md)
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [A backup that the hosts refused took a mailbox away from them](refused-backup-unhosts-mailbox.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
+- [Mail that a refused move had copied came back after its mailbox was deleted](refused-move-leaves-mail-at-hosts.md)
 - [The step that upgraders were told to take could lock their mail away](refused-move-locks-mailbox.md)
 - [A move that the hosts refused left the mailbox offline](refused-move-strands-mailbox.md)
 - [A refused `open` left a mailbox that kept a working one offline](refused-open-leaves-a-mailbox.md)
@@ -502,11 +519,14 @@ Written by `scripts/journal-index`.
 - [A SAM client that was run again destroyed what its last run had written](sam-session-cuts-its-predecessor.md)
 - [A mailbox stayed offline if its backup had the size of the damaged file](same-size-backup-stays-offline.md)
 - [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
+- [A screenshot on a PDF's page lost its detail](screenshot-in-pdf-is-blurred.md)
 - [A second browser or profile made an upload fail](second-browser-fails-upload.md)
 - [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
 - [A second founding hid the loss of every disk](second-founding-hides-a-loss.md)
 - [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [A second tab made an upload fail](second-tab-fails-upload.md)
+- [A third host that was seized before its first start could take its seat](seized-added-host-takes-its-seat.md)
+- [Replacing a retired host as seized ousted its successor](seizing-a-retired-host-ousts-its-successor.md)
 - [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
 - [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](send-outlasts-its-limit.md)
 - [A stranger's files made a desk warn of its own disk](sender-raises-disk-alarm.md)
@@ -530,6 +550,7 @@ Written by `scripts/journal-index`.
 - [Slow answers could confirm a time that was over 3 s off](slow-answers-confirm-a-wrong-time.md)
 - [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
 - [A new network took 40 s to form](slow-forming.md)
+- [On a line of 150 kbit/s a desk kept no byte of a file](slow-line-fetches-no-file.md)
 - [A router whose round trips took just over 2 s was never reached after a restart](slow-line-has-no-time.md)
 - [On a slow line, a router never finished fetching a large table](slow-line-never-gets-the-table.md)
 - [A stall that follows another could still draw a guard](slow-link-hides-a-stall.md)
@@ -617,9 +638,11 @@ Written by `scripts/journal-index`.
 - [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
 - [`desk delete` erased a tip that nobody had seen](unseen-tip-deleted.md)
 - [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
+- [More words that no page shows left without a question](unseen-words-go-unasked.md)
 - [A message that had never left "may or may not have arrived"](unsent-message-may-have-arrived.md)
 - [A key that was never started ousted a healthy host](unused-replacement-key.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
+- [A variable that a formula spelt in other capitals was dropped](variable-in-other-case-is-dropped.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)
 - [A spare folder that had outnumbered a removal under version 2 brought a first host back](version-2-first-host-outnumbered.md)
 - [A spare folder's roster that an earlier program signed can undo a removal of version 2](version-2-forks-unseen.md)
@@ -647,4 +670,6 @@ Written by `scripts/journal-index`.
 - [Wrong verdicts on NAT after a wipe, and an invented guard](wrong-nat-verdicts.md)
 - [After a deletion, a desk showed tips in a wrong order with no mark](wrong-order-after-a-deletion.md)
 - [Two tests wanted `not_found` from a network that was too young to say it](young-network-in-tests.md)
+- [A visible folder was left out of a ZIP](zip-drops-a-visible-folder.md)
 - [A cleaned ZIP named its maker in a lock file](zip-names-its-maker.md)
+- [A ZIP's pages were numbered in a false order](zip-shuffles-its-pages.md)

@@ -12,3 +12,5 @@ A host was removed under 179b17f6. After the upgrade, a copy of the folder from 
 **Fix.** Once the hosts have a roster, the founding is checked first, and the hosts of an unpublished migration count for nothing. Keys that such a folder makes name no other host. Every replacement outranks every migrated seating, and `migrate` carries the highest number over. See [the decision](../decisions/who-holds-a-seat.md).
 
 **Cost.** One more read of the roster, in the first `publish` of a second migration.
+
+**A second reader took the fixes out.** The test fails without both the rank and the check of the founding, but passes without either alone. No test shows that `status` and `publish` fail on a conflict; only runs on real processes did.

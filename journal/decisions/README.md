@@ -104,6 +104,7 @@ Written by `scripts/journal-index`.
 - [Running one simulation on many threads](sim-windows.md)
 - [Devices that sleep](sleeping-devices.md)
 - [One address on several routers](slots.md)
+- [Slowness is not death](slowness-is-not-death.md)
 - [Receipts on a narrow line](smaller-receipts.md)
 - [Handing messages over: the application socket and mailboxes](socket-and-mailboxes.md)
 - [Sorting a refused change](sorting-a-refused-change.md)

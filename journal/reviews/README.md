@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The audit's plans, changes and runs](audit-runs.md)
+- [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
 - [Tests changed for a busy address](changed-tests-busy-address.md)
 - [Tests that changed when mat2 was replaced](changed-tests-cleaning.md)

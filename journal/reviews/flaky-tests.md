@@ -41,6 +41,8 @@ The last two keep their assertions and limits.
 
 ## After bac96f4a
 
+    Findings: K91
+
 All ran on full cores, beside other tests and networks.
 
 | test | runs | failed |
@@ -51,6 +53,7 @@ All ran on full cores, beside other tests and networks.
 | [`HiddenServerTest.soTheyDoIfItsListNamesMostRelays`](../bugs/restart-draws-a-guard.md) | 300 seeds | 0, but the leak was real |
 | `LoadTest.overloadNeitherCollapsesNorLasts` | 30 seeds | [14](../bugs/narrow-gateways-are-underused.md) |
 | `RouterLoopTest` | 30 | 0 |
+| the newsroom's `JunkTest`, `DeskSafetyTest`, `SendingAgainTest` and `HostFaultsTest` | 34 | 0 |
 
 `HostedMailTest.aLateMessageThatCannotBeDeletedAtOnce…` failed in one whole check. Its fixture moves the clock at the mailbox's next call. By reading, that was the *last* write reaching its third host late, so the message was late before it was written, and nothing had to be taken back.
 The clock now moves only once the store has looked at the deadline. No assertion changed.
