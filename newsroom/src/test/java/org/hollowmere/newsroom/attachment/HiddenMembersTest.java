@@ -80,6 +80,8 @@ class HiddenMembersTest {
         "Ask Zoë Novak., UTF-8, Zoë Novak",
         "'NOVAK, ZOË', UTF-16, Zoë Novak",
         "zoë.novak@corp, windows-1252, Zoë Novak",
+        "file://srv/Jorun%20Quillfeather/a, UTF-8, Jorun Quillfeather",
+        "file://srv/Users/jq417/a, UTF-8, jq417",
         "Run by jquill, UTF-8, jquill",
         "Saved in /home/other/a, UTF-8, /home/other"
     })

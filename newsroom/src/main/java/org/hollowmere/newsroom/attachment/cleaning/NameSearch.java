@@ -31,7 +31,7 @@ import org.jsoup.Jsoup;
  */
 public final class NameSearch {
     private static final Pattern HOME = Pattern.compile(
-            "(?i)(?<!\\w)[/\\\\](?:Users|home|Documents and Settings)[/\\\\]+([^/\\\\\\p{Cntrl}\"<,;]{1,64})");
+            "(?i)(?:(?<!\\w)|(?:(?:file|smb)://|\\\\\\\\)[\\w.-]++|/mnt/[a-z]|/var)[/\\\\](?:Users|home|Documents and Settings)[/\\\\]+([^/\\\\\\p{Cntrl}\"<,;]{1,64})");
 
     /** The formats' own identifiers, which name companies. */
     private static final Pattern SCHEMA = Pattern.compile("(http://schemas\\.|application/vnd\\.|urn:)\\S*");
@@ -126,7 +126,7 @@ public final class NameSearch {
                 .map(distance -> {
                     var order = new ArrayList<>(words);
                     Collections.rotate(order, distance);
-                    return String.join("[^\\p{L}\\p{N}]{0,8}", order);
+                    return String.join("(?:%20|%2c|[^\\p{L}\\p{N}]){0,8}", order);
                 })
                 .distinct()
                 .collect(joining("|"));
