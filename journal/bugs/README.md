@@ -376,6 +376,7 @@ Written by `scripts/journal-index`.
 - [A session init could name two prekeys](mixed-prekey-ids.md)
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
+- [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
 - [A host's new machine said that it had caught up while the old one still confirmed tips](new-machine-catches-up-too-soon.md)
 - [A host's new machine stopped waiting after 20 s, though its peer still called the old one](new-machine-catches-up-unread.md)
