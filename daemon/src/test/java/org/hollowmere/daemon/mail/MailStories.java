@@ -48,10 +48,10 @@ abstract class MailStories {
     MailStore store;
     long quota = QUOTA;
     /** Of the messages that {@link #late} makes. */
+    final AtomicLong clock = new AtomicLong();
+
     /** Whether the store has looked at the deadline of an arrival that is to be {@link #late}. */
     volatile boolean isLateArrivalJudged;
-
-    final AtomicLong clock = new AtomicLong();
 
     private int keysSent;
     private int streams;
