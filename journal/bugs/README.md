@@ -8,6 +8,7 @@ Written by `scripts/journal-index`.
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [Text behind a picture leaves without a question](covered-text-is-not-found.md)
+- [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A flood makes the hosts erase an unfetched tip that is past its date](flood-ends-a-tips-grace.md)
@@ -17,6 +18,7 @@ Written by `scripts/journal-index`.
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
 - [A relay that has not measured its line accepts more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
+- [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
 - [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)

@@ -1,0 +1,13 @@
+# Among slow relays, a hidden router's own outages can draw more guards
+
+    Findings: new
+    Status: open
+    Test: none yet
+    Found by: a model trying to break the cure of the collapse, at 0d8689b9
+
+**How it showed.** On real processes, all that 8 of 24 relays sent was delayed by 2 s, and none died. Servers' lines were cut about three times, for 14 to 23 s. In four runs of five, one server then had five to seven guards, where it had had four.
+bac96f4a showed it in one run of four, so it is not proved to be new. Only seven is more than four with two reserves.
+
+**Cause.** Not traced. By reading, the allowance for slow neighbours fades in 20 s, also during an outage. `OutageCheck` then holds for too short a time, and live guards are blamed.
+
+**To try.** Keep the largest allowance since the suspicion began.
