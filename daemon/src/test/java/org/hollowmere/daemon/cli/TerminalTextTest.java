@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.hollowmere.newsroom.text.Wrapping;
 import org.hollowmere.testing.Seeds;
 import org.jline.utils.WCWidth;
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class TerminalTextTest {
     @Test
     void linesAreWrappedBetweenWordsAndTablesKeepTheirColumns() {
-        assertThat(TerminalText.layOut("ada: one two three four\n\n| a\tb\n| ccc\td\n", "| ", 16))
+        assertThat(Wrapping.layOut("ada: one two three four\n\n| a\tb\n| ccc\td\n", "| ", 16))
                 .isEqualTo("ada: one two\n| three four\n\n| a     b\n| ccc   d\n");
     }
 
@@ -26,7 +27,7 @@ class TerminalTextTest {
             int columns = random.nextInt(5, 200);
 
             List<String> rows =
-                    TerminalText.layOut(text.toString(), "| ", columns).lines().toList();
+                    Wrapping.layOut(text.toString(), "| ", columns).lines().toList();
 
             assertThat(rows)
                     .allMatch(row -> !row.contains("\t")

@@ -22,12 +22,15 @@ import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.text.Wrapping;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
 
 /** Writes a thread to a folder, in the clear: its text in one file, and its attachments beside it. */
 public final class Export {
     public static final String TRANSCRIPT = "messages.txt";
+
+    private static final String MARGIN = "  ";
 
     /**
      * One letter of the transcript.
@@ -76,7 +79,7 @@ public final class Export {
                                 contents.copiesOf(entry).orderUnknown(),
                                 contents.describeRepeats(entry).orElse(""),
                                 files));
-                        transcript.write(describe(stored, saved.getLast()));
+                        transcript.write(describe(stored, saved.getLast(), Wrapping.USUAL_COLUMNS));
                     }
                 }
                 Path place = SavedFiles.saveContinuation(draft, folder.resolve(TRANSCRIPT));
@@ -95,16 +98,22 @@ public final class Export {
         }
     }
 
-    /** The text is indented, so that it cannot pass for the heading of another letter. */
+    /** With whole lines, for a caller that wraps them at its own width. */
     public static String describe(StoredLetter stored, Saved saved) {
+        return describe(stored, saved, Integer.MAX_VALUE);
+    }
+
+    /** Each row of its author's words is indented, so that none can pass for the heading of another letter. */
+    private static String describe(StoredLetter stored, Saved saved, int columns) {
         Letter letter = stored.letter();
         var text = new StringBuilder();
         if (saved.afterGap) text.append(Text.of("desk_gap")).append('\n');
         text.append(stored.heading()).append('\n');
-        text.append(Text.printable(letter.text()).indent(2));
+        text.append(Wrapping.layOut(Text.printable(letter.text()).indent(MARGIN.length()), MARGIN, columns));
         saved.byNumber.forEach((i, file) -> {
             String cleaned = letter.attachments().get(i).cleaned() ? " (" + Text.of("desk_cleaned") + ")" : "";
-            text.append(Text.of("desk_saved_file", file)).append(cleaned).append('\n');
+            text.append(Wrapping.layOut(Text.of("desk_saved_file", file) + cleaned, MARGIN, columns))
+                    .append('\n');
         });
         FilesLink link = letter.files();
         if (link != null && saved.byNumber.size() < letter.attachments().size()) {
