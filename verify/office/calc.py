@@ -204,3 +204,8 @@ def white_word(doc: Document) -> None:
     word.gotoEnd(False)
     word.goLeft(3, True)
     word.CharColor = 0xFFFFFF
+
+
+@case(asks="may lie over")
+def cells_behind_a_white_shape(doc: Document) -> None:
+    doc.shape(sheet(doc).DrawPage, "Rectangle", FillColor=0xFFFFFF, Position=struct("awt.Point", 0, 0))

@@ -158,3 +158,49 @@ def white_on_blue(doc: Document) -> None:
 def unused_master(doc: Document) -> None:
     doc.shape(slide(doc).MasterPage, "Text", String="Confidential")
     doc.shape(doc.model.MasterPages.insertNewByIndex(1), "Text", String=SECRET)
+
+
+@case(asks="may lie over words or another picture (“" + SECRET)
+def text_behind_a_white_shape(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String=SECRET)
+    doc.shape(slide(doc), "Rectangle", FillColor=0xFFFFFF)
+
+
+@case(asks="may lie over")
+def text_behind_a_turned_picture(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String=SECRET)
+    doc.shape(slide(doc), "GraphicObject", Graphic=doc.picture(), RotateAngle=18000)
+
+
+@case(asks="may lie over")
+def picture_behind_a_group(doc: Document) -> None:
+    doc.shape(slide(doc), "GraphicObject", Graphic=doc.picture())
+    members = doc.office.service("drawing.ShapeCollection")
+    members.add(doc.shape(slide(doc), "Ellipse"))
+    members.add(doc.shape(slide(doc), "Ellipse", Position=struct("awt.Point", 15000, 8000)))
+    slide(doc).group(members)
+
+
+@case()
+def text_beside_and_on_a_picture(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String="Before", Position=struct("awt.Point", 15000, 8000))
+    doc.shape(slide(doc), "GraphicObject", Graphic=doc.picture())
+    doc.shape(slide(doc), "Text", String="After", CharColor=0xFFFFFF)
+
+
+@case()
+def text_in_a_ring(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String="Paid")
+    doc.shape(slide(doc), "Ellipse", FillStyle="NONE")
+
+
+@case(asks="colour of its background")
+def nearly_blue_on_blue(doc: Document) -> None:
+    doc.shape(slide(doc), "Rectangle", FillColor=0x000080)
+    doc.shape(slide(doc), "Text", String=SECRET, CharColor=0x000484)
+
+
+@case(asks="colour of its background")
+def white_text_beside_a_picture(doc: Document) -> None:
+    doc.shape(slide(doc), "GraphicObject", Graphic=doc.picture(), Position=struct("awt.Point", 15000, 8000))
+    doc.shape(slide(doc), "Text", String=SECRET, CharColor=0xFFFFFF)

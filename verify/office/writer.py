@@ -527,3 +527,24 @@ def header_of_absent_pages(doc: Document) -> None:
     page(doc, HeaderIsOn=True, FirstIsShared=False).HeaderText.String = SECRET
     page(doc).HeaderTextFirst.String = "Minutes"
     doc.save(doc.office.folder / "counted.odt")  # Without a window, nothing else counts its pages.
+
+
+@case(asks="may lie over")
+def text_behind_a_white_shape(doc: Document) -> None:
+    in_front = dict(AnchorType="AT_PARAGRAPH", Surround="THROUGH", Opaque=True)
+    doc.shape(doc.model.DrawPage, "Rectangle", FillColor=0xFFFFFF, **in_front)
+
+
+@case(asks="may lie over")
+def text_behind_a_picture(doc: Document) -> None:
+    insert(doc, "text.TextGraphicObject", Graphic=doc.picture(), Surround="THROUGH", Opaque=True)
+
+
+@case(asks="colour of its background")
+def nearly_white_text(doc: Document) -> None:
+    typed(doc, SECRET, CharColor=0xFDFDFD)
+
+
+@case(asks="colour of its background")
+def blue_in_a_blue_shape(doc: Document) -> None:
+    doc.shape(doc.model.DrawPage, "Ellipse", String=SECRET, CharColor=0x000080, FillColor=0x000080)

@@ -173,7 +173,6 @@ class ShownContentTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/covered-text-is-not-found.md")
     void textBehindAWhiteShapeIsAskedAbout() throws IOException {
         String place = " x='1cm' y='1cm' width='9cm' height='2cm'";
         String slide =
@@ -182,6 +181,17 @@ class ShownContentTest {
                         + "</text:p></draw:frame><draw:rect draw:style-name='white'" + place + "/></draw:page>";
         try (Screening screening = screen(odt(slide))) {
             assertThat(screening.isHeldBack()).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/cells-behind-a-picture.md")
+    void andSoAreCellsBehindAPicture() throws IOException {
+        String sheet = "<office:spreadsheet><table-cell><text:p>" + SECRET
+                + "</text:p><draw:frame x='0cm' y='0cm' width='9cm' height='2cm'><draw:image/></draw:frame>"
+                + "</table-cell></office:spreadsheet>";
+        try (Screening screening = screen(odt(sheet))) {
+            assertThat(screening.outcome()).contains("may lie over");
         }
     }
 

@@ -23,9 +23,16 @@ enum Hidden {
     SHAPES,
     /** A black shape, as people draw over what they mean to remove. */
     COVERED,
+    /** Any other shape or picture that lies, or may lie, over words or a picture. */
+    OVERLAID,
     CROPPED,
     /** The workbook behind a chart, the cache of a pivot table, or an embedded document. */
     DATA;
+
+    /** Whether a shape among text or cells is such as people cover words with, unlike an arrow or a stamp. */
+    static boolean isPatch(boolean isRectangle, String fill) {
+        return isRectangle ? !fill.isEmpty() : Colours.blend(fill, Colours.WHITE);
+    }
 
     String key() {
         return "hidden_" + name().toLowerCase(Locale.ROOT);

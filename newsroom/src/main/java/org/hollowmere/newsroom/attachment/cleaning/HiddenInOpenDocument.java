@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
-import java.awt.geom.Rectangle2D;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 
@@ -17,7 +15,6 @@ final class HiddenInOpenDocument implements XmlWalk {
     private static final int MAX_STYLES = 20;
     private static final Pattern POSITIVE_LENGTH = Pattern.compile("[(, ][0.]*[1-9]");
 
-    private static final Pattern LENGTH = Pattern.compile("(-?\\d*\\.?\\d+)(cm|in|pt|mm)");
     private static final Pattern TINY = Pattern.compile("[0-2](\\.\\d+)?pt");
 
     // What an element hands down to its content. No attribute's name has a space.
@@ -27,18 +24,13 @@ final class HiddenInOpenDocument implements XmlWalk {
 
     private final Cleaning cleaning;
     private final boolean hasOnePage;
-    private final WhiteOnSlides white = new WhiteOnSlides();
+    private final OpenDocumentShapes shapes;
 
     /** The words of the last header or footer that is not only for a first page. */
     private final StringBuilder margin = new StringBuilder();
 
     /** All the attributes of each style and of its properties. */
     private final Map<String, Map<String, String>> styles = new HashMap<>();
-
-    private final Map<String, Rectangle2D> pages = new HashMap<>();
-
-    /** The name among those pages, by that of a master page. */
-    private final Map<String, String> layouts = new HashMap<>();
 
     private final Set<String> hiddenLayers = new HashSet<>();
 
@@ -52,6 +44,7 @@ final class HiddenInOpenDocument implements XmlWalk {
     private HiddenInOpenDocument(boolean hasOnePage, Cleaning cleaning) {
         this.hasOnePage = hasOnePage;
         this.cleaning = cleaning;
+        shapes = new OpenDocumentShapes(this::property, cleaning);
     }
 
     static void find(Map<String, byte[]> copy, boolean hasOnePage, Cleaning cleaning) throws XMLStreamException {
@@ -78,6 +71,8 @@ final class HiddenInOpenDocument implements XmlWalk {
                 openStyle = new HashMap<>();
                 styles.put(tag.get("name"), openStyle);
             }
+            // That of letters has the same local name as that of a fill.
+            if (tag.name().equals("text-properties")) tag.attributes().remove("opacity");
             openStyle.putAll(tag.attributes());
             return;
         }
@@ -86,12 +81,6 @@ final class HiddenInOpenDocument implements XmlWalk {
             case "layer" -> {
                 if (tag.get("display").matches("none|printer")) hiddenLayers.add(tag.get("name"));
             }
-            case "page-layout-properties" ->
-                pages.put(
-                        tag.inherited("name"),
-                        new Rectangle2D.Double(
-                                0, 0, millimetres(tag.get("page-width")), millimetres(tag.get("page-height"))));
-            case "master-page" -> layouts.put(tag.get("name"), tag.get("page-layout-name"));
             case "header", "footer" -> margin.setLength(0);
             case "header-left", "footer-left" -> hideIf(hasOnePage, tag, Hidden.HEADERS);
             case "header-first", "footer-first" -> {
@@ -130,13 +119,7 @@ final class HiddenInOpenDocument implements XmlWalk {
                 }
             }
         }
-        if (tag.isBelow("page") && isOffSlide(tag)) cleaning.ask(Hidden.SHAPES, "");
-        String fill = property(style, "fill");
-        boolean filled = !fill.isEmpty()
-                && !fill.equals("none")
-                && !(fill + property(style, "fill-color")).equals("solid#ffffff");
-        if (filled || tag.name().equals("image") || tag.name().equals("table"))
-            white.onBackdrop(tag.isWithin("master-page"));
+        shapes.start(tag);
         if (!style.isEmpty()) applyStyle(tag, style);
     }
 
@@ -144,12 +127,12 @@ final class HiddenInOpenDocument implements XmlWalk {
     public void text(Tag tag, String text) {
         cellHasText = true;
         if (tag.isWithin("header") || tag.isWithin("footer")) margin.append(text);
-        if (tag.isWithin("page") && tag.inherited(LETTERS).equalsIgnoreCase("#ffffff")) white.onWhite(text);
         String hidden = tag.inherited(HIDDEN_AS);
         String behind = tag.inherited(BEHIND);
+        shapes.text(tag, text, behind.startsWith("#") ? "" : tag.inherited(LETTERS));
         if (!hidden.isEmpty()) {
             if (!tag.name().equals("page-number")) cleaning.ask(Hidden.valueOf(hidden), text);
-        } else if (tag.inherited(LETTERS).equalsIgnoreCase(behind.isEmpty() ? "#ffffff" : behind)) {
+        } else if (Colours.blend(tag.inherited(LETTERS), behind.isEmpty() ? Colours.WHITE : behind)) {
             cleaning.ask(Hidden.TEXT, text);
         }
     }
@@ -157,7 +140,7 @@ final class HiddenInOpenDocument implements XmlWalk {
     /** A cell's format may print nothing of its value. */
     @Override
     public void end(Tag tag) {
-        if (tag.name().equals("page")) white.endSlide(cleaning);
+        shapes.end(tag);
         if (!tag.name().equals("table-cell") || cellHasText) return;
         String value = tag.get("value") + tag.get("string-value") + tag.get("date-value");
         if (!value.isBlank() && !value.equals("0")) cleaning.ask(Hidden.TEXT, value);
@@ -191,33 +174,12 @@ final class HiddenInOpenDocument implements XmlWalk {
         String letters = property(style, "use-window-font-color").equals("true") ? "auto" : property(style, "color");
         if (!letters.isEmpty()) tag.attributes().put(LETTERS, letters);
         String behind = property(style, "background-color");
+        if (!behind.startsWith("#") && !tag.get("width").isEmpty() && !tag.isWithin("page"))
+            behind = shapes.fillOf(style);
         if (behind.startsWith("#")) tag.attributes().put(BEHIND, behind);
         // Any other shape or picture may lie behind a shape.
         else if (!tag.get("width").isEmpty() || tag.name().endsWith("page"))
             tag.attributes().put(BEHIND, "unknown");
-    }
-
-    private boolean isOffSlide(Tag shape) {
-        Rectangle2D page = pages.get(layouts.getOrDefault(shape.inherited("master-page-name"), ""));
-        return page != null
-                && !shape.get("x").isEmpty()
-                && !page.intersects(
-                        millimetres(shape.get("x")),
-                        millimetres(shape.get("y")),
-                        millimetres(shape.get("width")) + 1,
-                        millimetres(shape.get("height")) + 1);
-    }
-
-    private static double millimetres(String length) {
-        Matcher parts = LENGTH.matcher(length);
-        if (!parts.matches()) return 0;
-        return Double.parseDouble(parts.group(1))
-                * switch (parts.group(2)) {
-                    case "cm" -> 10;
-                    case "in" -> 25.4;
-                    case "pt" -> 25.4 / 72;
-                    default -> 1;
-                };
     }
 
     private String property(String style, String name) {

@@ -24,7 +24,6 @@ final class HiddenInOpenXml implements XmlWalk {
     private final BitSet hiddenColumns = new BitSet();
     private final Rectangle2D slide = new Rectangle2D.Double();
     private final Point2D corner = new Point2D.Double();
-    private final WhiteOnSlides white = new WhiteOnSlides();
     private final BitSet filledStyles = new BitSet();
     private final BitSet partlyWhiteStrings = new BitSet();
 
@@ -57,7 +56,6 @@ final class HiddenInOpenXml implements XmlWalk {
 
     @Override
     public void start(Tag tag) {
-        noteColour(tag);
         switch (tag.name()) {
             case "sheet" -> askIf(tag.get("state").matches("hidden|veryHidden"), Hidden.SHEETS, tag.get("name"));
             case "scenario" -> cleaning.ask(Hidden.SHEETS, tag.get("name"));
@@ -67,6 +65,9 @@ final class HiddenInOpenXml implements XmlWalk {
                 row = 0;
             }
             case "si" -> strings++;
+            case "color" ->
+                inWhiteRun |= tag.isBelow("rPr", "r")
+                        && (tag.get("rgb") + tag.get("theme") + tag.get("tint")).matches("(?i)(..)?F{6}|0");
             case "mergeCell" -> askIf(coversValue(tag.get("ref").split(":", -1)), Hidden.CELLS, tag.get("ref"));
             case "col" -> {
                 if (isHidden(tag, "width"))
@@ -81,8 +82,8 @@ final class HiddenInOpenXml implements XmlWalk {
             case "sld" -> askIf(tag.get("show").matches("0|false"), Hidden.SLIDES, "");
             case "cNvPr", "docPr" -> askIf(tag.isOn("hidden"), Hidden.SHAPES, "");
             case "shape", "rect" -> askIf(tag.get("style").contains("visibility:hidden"), Hidden.SHAPES, "");
-            case "sldSz" -> slide.setRect(0, 0, length(tag, "cx"), length(tag, "cy"));
-            case "off" -> corner.setLocation(length(tag, "x"), length(tag, "y"));
+            case "sldSz" -> slide.setRect(0, 0, length(tag.get("cx")), length(tag.get("cy")));
+            case "off" -> corner.setLocation(length(tag.get("x")), length(tag.get("y")));
             case "ext" ->
                 askIf(
                         tag.isBelow("xfrm")
@@ -91,8 +92,8 @@ final class HiddenInOpenXml implements XmlWalk {
                                 && !slide.intersects(
                                         corner.getX() - 1,
                                         corner.getY() - 1,
-                                        length(tag, "cx") + 2,
-                                        length(tag, "cy") + 2),
+                                        length(tag.get("cx")) + 2,
+                                        length(tag.get("cy")) + 2),
                         Hidden.SHAPES,
                         "");
             case "srgbClr", "schemeClr", "prstClr" ->
@@ -124,7 +125,6 @@ final class HiddenInOpenXml implements XmlWalk {
             askIf(!style.isEmpty() && blankStyles.get(Integer.parseInt(style)), Hidden.TEXT, tag.inherited("r"));
         } else {
             if (inWhiteRun && tag.isWithin("si")) partlyWhiteStrings.set(strings - 1);
-            if (inWhiteRun && tag.isWithin("sld")) white.onWhite(text);
             // The number of its slide is a field, and not a run.
             askIf(tag.isWithin("notes") && tag.isWithin("r"), Hidden.NOTES, text);
         }
@@ -132,28 +132,7 @@ final class HiddenInOpenXml implements XmlWalk {
 
     @Override
     public void end(Tag tag) {
-        if (tag.name().equals("r") || tag.name().equals("p")) inWhiteRun = false;
-        if (tag.name().equals("sld")) white.endSlide(cleaning);
-    }
-
-    private void noteColour(Tag tag) {
-        boolean backdrop = switch (tag.name()) {
-            case "color", "srgbClr", "schemeClr", "prstClr" -> {
-                boolean isWhite = (tag.get("val") + tag.get("rgb") + tag.get("theme") + tag.get("tint"))
-                        .matches("(?i)(..)?F{6}|white|bg1|0");
-                inWhiteRun |= isWhite && (tag.isBelow("rPr", "r") || tag.isBelow("solidFill", "rPr", "r"));
-                yield !isWhite
-                        && (tag.isWithin("bg")
-                                || tag.isBelow("solidFill", "spPr")
-                                || tag.isBelow("fillRef")
-                                || tag.isBelow("highlight"));
-            }
-            case "blipFill", "gradFill", "tbl" -> true;
-            case "clrMap" -> !tag.get("bg1").equals("lt1");
-            default -> false;
-        };
-        if (backdrop && tag.isWithin("sld")) white.onBackdrop(false);
-        if (backdrop && (tag.isWithin("sldLayout") || tag.isWithin("sldMaster"))) white.onBackdrop(true);
+        if (tag.name().equals("r")) inWhiteRun = false;
     }
 
     /** Only the first of merged cells is shown. */
@@ -197,7 +176,7 @@ final class HiddenInOpenXml implements XmlWalk {
                     blankFormats.contains(attribute(style, "numFmtId"))
                             || (font < letters.size()
                                     && fill < fills.size()
-                                    && letters.get(font).equalsIgnoreCase(fills.get(fill))));
+                                    && Colours.blend(letters.get(font), fills.get(fill))));
         }
     }
 
@@ -217,8 +196,8 @@ final class HiddenInOpenXml implements XmlWalk {
         return child(styles, list).map(XmlTree::children).orElse(List.of());
     }
 
-    private static double length(Tag tag, String attribute) {
-        return tag.get(attribute).matches("-?\\d+") ? Double.parseDouble(tag.get(attribute)) : 0;
+    static double length(String units) {
+        return units.matches("-?\\d+") ? Double.parseDouble(units) : 0;
     }
 
     private static boolean isHidden(Tag tag, String size) {

@@ -44,8 +44,8 @@ final class HiddenInWord {
             // On dark shading the automatic colour is white, but not under a highlight.
             boolean blends = switch (highlight) {
                 case "black" -> colour.matches("auto|000000");
-                case "white" -> colour.equalsIgnoreCase("FFFFFF");
-                case "none" -> colour.equalsIgnoreCase(shading(run, formats, page));
+                case "white" -> Colours.blend(colour, Colours.WHITE);
+                case "none" -> !colour.equals("auto") && Colours.blend(colour, shading(run, formats, page));
                 default -> false;
             };
             boolean tiny = first(formats, "rPr", "sz", "val")
@@ -64,6 +64,7 @@ final class HiddenInWord {
         return fill(formats, "rPr")
                 .or(() -> fill(formats, "pPr"))
                 .or(() -> fill(ancestor(run, "tc").stream().toList(), "tcPr"))
+                .or(() -> ancestor(run, "wsp").map(shape -> new DrawingColours().fillOf(shape)))
                 .orElse(unknown ? "" : page);
     }
 

@@ -146,6 +146,7 @@ final class OfficeFiles {
         OpenDocumentUses own = uses.get("");
         if (own != null) HiddenInOpenDocument.find(copy, own.hasOnePage(), cleaning);
         else HiddenInOpenXml.find(copy, cleaning);
+        OpenXmlShapes.find(copy, part -> relationshipsOf(part).values(), cleaning);
         for (String id : stories.headersOfAbsentPages()) {
             byte[] header = copy.get(relationshipsOf("word/document.xml").getOrDefault(id, ""));
             String words = header == null

@@ -1,0 +1,163 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.awt.geom.AffineTransform;
+import java.awt.geom.Rectangle2D;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.hollowmere.newsroom.attachment.cleaning.XmlWalk.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what shapes and pictures hide, or where they are hidden, as {@link HiddenInOpenDocument} walks a file. */
+final class OpenDocumentShapes {
+    private static final Pattern LENGTH = Pattern.compile("(-?\\d*\\.?\\d+)(cm|in|pt|mm)");
+    private static final Pattern TURN =
+            Pattern.compile("rotate ?\\((-?\\d+(?:\\.\\d+)?(?:E-\\d+)?)\\) translate ?\\((\\S{1,30}) (\\S{1,30})\\)");
+    private static final Pattern SEE_THROUGH = Pattern.compile("[0-7]?\\d(\\.\\d+)?%");
+
+    private static final String OUTLINE = "kind of outline";
+
+    /** From a style and a property's name. */
+    private final BinaryOperator<String> property;
+
+    private final Cleaning cleaning;
+    private final Map<String, Rectangle2D> pages = new HashMap<>();
+    private final Map<String, Master> masters = new HashMap<>();
+    private final List<Slide.Words> words = new ArrayList<>();
+    private @Nullable Master master;
+    private @Nullable Slide slide;
+
+    /** How many elements are open, from the outermost shape on. */
+    private int depth;
+
+    private boolean isPicture;
+    private boolean isObject;
+
+    private record Master(@Nullable Rectangle2D page, String background, List<Slide.Shape> shapes) {}
+
+    OpenDocumentShapes(BinaryOperator<String> property, Cleaning cleaning) {
+        this.property = property;
+        this.cleaning = cleaning;
+    }
+
+    void start(Tag tag) {
+        switch (tag.name()) {
+            case "page-layout-properties" ->
+                pages.put(
+                        tag.inherited("name"),
+                        new Rectangle2D.Double(
+                                0, 0, millimetres(tag.get("page-width")), millimetres(tag.get("page-height"))));
+            case "master-page" -> {
+                master = new Master(
+                        pages.get(tag.get("page-layout-name")), backgroundOf(tag, Colours.WHITE), new ArrayList<>());
+                masters.put(tag.get("name"), master);
+            }
+            case "page" -> {
+                master = masters.getOrDefault(
+                        tag.get("master-page-name"), new Master(null, Colours.WHITE, new ArrayList<>()));
+                slide = new Slide(backgroundOf(tag, master.background), master.shapes, cleaning);
+            }
+            case "image" -> isPicture = depth > 0;
+            case "enhanced-geometry" -> {
+                if (tag.parent() != null) tag.parent().attributes().put(OUTLINE, tag.get("type"));
+            }
+            // The picture that follows one is only its preview.
+            case "table", "object" -> isObject = depth > 0;
+            default -> {}
+        }
+        if (depth > 0 || (!tag.get("width").isEmpty() && !tag.isWithin("notes"))) depth++;
+    }
+
+    void text(Tag tag, String text, String colour) {
+        // The cells of a table have fills of their own.
+        if (depth > 0) words.add(new Slide.Words(text, tag.isWithin("table") ? "" : colour));
+    }
+
+    void end(Tag tag) {
+        if (depth == 0 || --depth > 0) return;
+        var shape = new Slide.Shape(placeOf(tag), fillOf(tag), isPicture || isObject, List.copyOf(words));
+        words.clear();
+        isPicture = isObject = false;
+        if (master != null && tag.isWithin("master-page")) {
+            master.shapes.add(shape);
+        } else if (slide != null && tag.isWithin("page")) {
+            slide.addInFront(shape);
+            if (isOffSlide(shape.place())) cleaning.ask(Hidden.SHAPES, "");
+        } else if (tag.isWithin("body") && mayCover(tag, shape)) {
+            cleaning.ask(Hidden.OVERLAID, "");
+        }
+    }
+
+    /** One of {@link Colours}, or empty if what is behind shows through. */
+    String fillOf(String style) {
+        if (SEE_THROUGH.matcher(property.apply(style, "opacity")).matches()) return "";
+        return switch (property.apply(style, "fill")) {
+            case "none" -> "";
+            case "", "solid" -> property.apply(style, "fill-color");
+            default -> Colours.MANY;
+        };
+    }
+
+    private String fillOf(Tag shape) {
+        if (isObject) return "";
+        String style = shape.get("style-name");
+        boolean hasDefaultFill = shape.name().matches("rect|ellipse|circle|polygon|custom-shape")
+                && (property.apply(style, "fill") + property.apply(style, "fill-color")).matches("solid|");
+        return isPicture || hasDefaultFill ? Colours.MANY : fillOf(style);
+    }
+
+    private String backgroundOf(Tag page, String otherwise) {
+        String style = page.get("style-name");
+        return property.apply(style, "fill").isEmpty() || fillOf(style).isEmpty() ? otherwise : fillOf(style);
+    }
+
+    /** What lies under it is known only once the page is laid out, unless the text keeps clear of it. */
+    private boolean mayCover(Tag tag, Slide.Shape shape) {
+        String style = tag.get("style-name");
+        if (property.apply(style, "run-through").equals("background") || tag.isOn("table-background")) return false;
+        if (!tag.isWithin("spreadsheet")) {
+            String wrap = property.apply(style, "wrap");
+            boolean runsThrough = wrap.isEmpty() ? !tag.name().equals("frame") : wrap.equals("run-through");
+            if (!runsThrough || tag.inherited("anchor-type").equals("as-char")) return false;
+            if (shape.isPicture() && !shape.fill().isEmpty()) return true;
+        }
+        boolean isRectangle = tag.name().matches("rect|frame")
+                || tag.get(OUTLINE).matches("(round-)?rectangle|ooxml-(rect|roundRect)");
+        return !shape.isPicture() && Hidden.isPatch(isRectangle, shape.fill());
+    }
+
+    private boolean isOffSlide(Rectangle2D place) {
+        Rectangle2D page = master == null ? null : master.page;
+        return page != null
+                && !page.intersects(place.getX(), place.getY(), place.getWidth() + 1, place.getHeight() + 1);
+    }
+
+    private static Rectangle2D placeOf(Tag shape) {
+        var place = new Rectangle2D.Double(
+                millimetres(shape.get("x")),
+                millimetres(shape.get("y")),
+                millimetres(shape.get("width")),
+                millimetres(shape.get("height")));
+        Matcher turn = TURN.matcher(shape.get("transform"));
+        if (!turn.find()) return place;
+        var transform = AffineTransform.getTranslateInstance(millimetres(turn.group(2)), millimetres(turn.group(3)));
+        transform.rotate(-Double.parseDouble(turn.group(1)));
+        return transform.createTransformedShape(place).getBounds2D();
+    }
+
+    private static double millimetres(String length) {
+        Matcher parts = LENGTH.matcher(length);
+        if (!parts.matches()) return 0;
+        return Double.parseDouble(parts.group(1))
+                * switch (parts.group(2)) {
+                    case "cm" -> 10;
+                    case "in" -> 25.4;
+                    case "pt" -> 25.4 / 72;
+                    default -> 1;
+                };
+    }
+}
