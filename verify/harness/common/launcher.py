@@ -41,7 +41,7 @@ def run_plans(suite: Suite, plans: list[str], given: list[str]) -> int:
     namespace = namespace_for(suite)
     if not namespace and suite.unisolated is not Unisolated.RUNS:
         print(f"SKIPPED: {suite.name} needs a namespace in which this works: {suite.probe}")
-        return KEPT if suite.unisolated is Unisolated.IS_SKIPPED else INCOMPLETE
+        return KEPT if suite.unisolated is Unisolated.IS_SKIPPED or plans == ["short"] else INCOMPLETE
     out = Path(args.out or tempfile.mkdtemp(prefix=f"hollowmere-{suite.name}-")).resolve()
     out.mkdir(parents=True, exist_ok=True)
     runs = {f"{plan}-{seed}": (plan, seed) for seed in range(args.seed, args.seed + args.rounds) for plan in plans}

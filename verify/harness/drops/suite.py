@@ -26,7 +26,10 @@ SUITE = Suite(
         "two": "--people 2 --apart --load 3 --faults kill,wipe,replace,old-disk,cut,replace-dead,pause,wipe,kill-all",
         "five": "--people 5 --load 2 --faults wipe,replace-dead,kill,old-disk,pause,replace,cut,old-disk,kill-two",
     },
-    {"five-apart": "--people 5 --apart --faults old-disk,kill,replace,wipe,pause,replace-dead,cut,wipe,kill-two"},
+    {
+        "short": "--people 2 --largest 20000 --delay 0 --faults old-disk",
+        "five-apart": "--people 5 --apart --faults old-disk,kill,replace,wipe,pause,replace-dead,cut,wipe,kill-two",
+    },
     [
         ("faults", "", "a plan of your own, with commas; of: " + " ".join(FAULTS)),
         ("people", 0, "who use the socket, and come and go"),

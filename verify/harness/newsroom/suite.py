@@ -29,6 +29,8 @@ from newsroom.story import STORIES, Story
 load_all("newsroom.rules")
 load_all("newsroom.stories")
 
+SHORT = "a_backup_is_restored", "a_source_deletes_replies", "a_journalist_leaves_and_one_joins", "the_spare_stick"
+
 
 async def _tell(name: str, tell: Story, at_once: asyncio.Semaphore) -> None:
     async with at_once:
@@ -45,7 +47,8 @@ async def _tell(name: str, tell: Story, at_once: asyncio.Semaphore) -> None:
 
 async def _tell_stories(part: str) -> None:
     only = args.only.split(",") if args.only else STORIES
-    chosen = {name: tell for name, (of, tell) in STORIES.items() if of == part and name in only}
+    names = SHORT if part == "short" else [name for name, (of, _) in STORIES.items() if of == part and name in only]
+    chosen = {name: STORIES[name][1] for name in names}
     if part == "calendar":
         run.clock = int(7 * 3600 + 60 - time.time() % 86400)  # Each day begins at 07:01, the hour of the notice.
     if part == "upgrade":
@@ -105,6 +108,7 @@ SUITE = Suite(
     _play,
     dict.fromkeys(["calendar", "hosts", "hostile", "load3", "load2", "roster", "pages", "desks"], ""),
     {
+        "short": "",
         "hostile-of-two": "",
         "upgrade": "",
         "crowd": "",

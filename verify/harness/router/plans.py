@@ -35,6 +35,7 @@ PLANS = {
 }  # The longest come first.
 
 EXTRA_PLANS = {
+    "short": "--nemesis kill-ends,pause-short,wipe --routers 14 --largest 20000 --load 0.3 --seconds 1",
     "unlisted": "--nemesis kill-ends,wipe,half,dead-bootstrap --routers 18 --ends 4 --unlisted 4 --load 0.6 --warm 40 "
     "--seconds 1 --delay 20",
     "hot-key": "--nemesis hot-key --routers 68 --floodfills 50 --ends 4 --largest 1500 --load 0.1 --warm 45 "

@@ -77,6 +77,7 @@ SUITE = Suite(
         "kills": "--faults kill,revoke,restart,pause,switch,cut,wipe",
         "lines": "--faults cut,deaf,blink,switch,revoke,pause,dumb,kill",
     },
+    {"short": "--faults revoke,restart --load 0.3 --delay 0"},
     options=[("faults", "", "a plan of your own, with commas; of: " + " ".join(FAULTS)), *OPTIONS],
     choose=_choose,
     record=SlotsRecord,
