@@ -53,6 +53,7 @@ public final class Client implements Closeable {
     private final AtomicLong creditOwed = new AtomicLong();
     private volatile boolean readsMailbox;
     private volatile @Nullable String drop;
+    private volatile long quota;
 
     private Client(UninterruptibleSocket channel) {
         this.channel = channel;
@@ -104,6 +105,11 @@ public final class Client implements Closeable {
     /** The address at which this connection's mailbox takes mail while its router is off. Null unless it has hosts. */
     public @Nullable String drop() {
         return drop;
+    }
+
+    /** That of the token of this connection's mailbox, in bytes. 0 unless it has hosts. */
+    public long quota() {
+        return quota;
     }
 
     /** Opens a destination that is used once and never published: it can start streams, and receive answers on them. */
@@ -245,6 +251,7 @@ public final class Client implements Closeable {
         var all = Stream.concat(Stream.of(fields), Stream.of("mailbox", true, "credit", MAILBOX_CREDIT));
         Fields reply = await(request("open", all.toArray()));
         drop = reply.all().get("drop") instanceof String given ? given : null;
+        quota = reply.all().get("quota") instanceof Number bytes ? bytes.longValue() : 0;
         return reply.text("address");
     }
 

@@ -199,7 +199,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
         var fields = new ArrayList<Object>(
                 List.of("address", destination().address().revealText(), "unbroken_since", mailbox.unbrokenSince()));
         HostedDrop drop = mailbox.drop();
-        if (drop != null) fields.addAll(List.of("drop", drop.address().revealText()));
+        if (drop != null) fields.addAll(List.of("drop", drop.address().revealText(), "quota", drop.quotaBytes()));
         pendingOpen.succeedWith(fields.toArray());
         mailbox.restoredWarning().ifPresent(warning -> outputQueue.event("restored", "hint", warning));
     }

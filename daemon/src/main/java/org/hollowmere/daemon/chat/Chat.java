@@ -205,7 +205,7 @@ public final class Chat {
             if (offline != null) screen.show("Online.");
             offline = null;
             var opened = new Sender(file, router::send, loop::after, this);
-            session = new Session(router, opened, new Inbox(file));
+            session = new Session(router, opened, new Inbox(file, router.quota()));
             if (known.isEmpty()) begin();
             opened.sendWaiting();
             endIfDone();

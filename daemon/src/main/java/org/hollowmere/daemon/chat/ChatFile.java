@@ -12,7 +12,7 @@ import org.hollowmere.store.sql.Database;
 
 /** One person's address book, history and outbox, in an SQLite file that one program has open at a time. */
 final class ChatFile implements Closeable {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final List<String> VERSION_1 = List.of(
             "CREATE TABLE owner (card TEXT NOT NULL, address TEXT NOT NULL)",
             "CREATE TABLE contact (id INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, name TEXT UNIQUE,"
@@ -31,7 +31,6 @@ final class ChatFile implements Closeable {
                     + " parts_stored INTEGER NOT NULL DEFAULT 0, until INTEGER, PRIMARY KEY (message, person))",
             "CREATE INDEX delivery_by_state ON delivery (state, person, message)");
 
-    /** A new file is made by both lists in turn. */
     private static final List<String> TO_VERSION_2 = List.of(
             "ALTER TABLE contact ADD COLUMN solicited INTEGER NOT NULL DEFAULT 0",
             "ALTER TABLE contact ADD COLUMN last_number INTEGER",
@@ -55,6 +54,11 @@ final class ChatFile implements Closeable {
             "CREATE TABLE tombstone (hash BLOB PRIMARY KEY, contact INTEGER NOT NULL, last_day INTEGER NOT NULL,"
                     + " number INTEGER)",
             "CREATE INDEX tombstone_by_contact ON tombstone (contact)");
+
+    private static final List<String> TO_VERSION_3 = List.of(
+            "ALTER TABLE contact ADD COLUMN last_tag INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE delivery ADD COLUMN previous INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE seen ADD COLUMN previous INTEGER NOT NULL DEFAULT 0");
 
     final Database database;
     final AddressBook book;
@@ -82,12 +86,10 @@ final class ChatFile implements Closeable {
                 .orElseThrow(() -> new IOException("another chat has it open"));
         Closeable opened = lock;
         try {
-            int version = Database.versionAmong(file, VERSION, 1);
-            List<String> schema =
-                    Stream.concat(VERSION_1.stream(), TO_VERSION_2.stream()).toList();
-            var chat = new ChatFile(Database.open(file, version, schema), lock, clock);
+            int version = Database.versionAmong(file, VERSION, 1, 2);
+            var chat = new ChatFile(Database.open(file, version, changesSince(0)), lock, clock);
             opened = chat;
-            if (version == 1) chat.upgrade();
+            if (version < VERSION) chat.upgrade(version);
             chat.tombstones.expire();
             return chat;
         } catch (IOException e) {
@@ -96,9 +98,16 @@ final class ChatFile implements Closeable {
         }
     }
 
-    private void upgrade() throws IOException {
+    private static List<String> changesSince(int version) {
+        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3)
+                .skip(version)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private void upgrade(int version) throws IOException {
         database.transaction(() -> {
-            for (String command : TO_VERSION_2) database.update(command);
+            for (String command : changesSince(version)) database.update(command);
             database.update("PRAGMA user_version = " + VERSION);
         });
     }

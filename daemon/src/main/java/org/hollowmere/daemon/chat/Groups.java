@@ -79,16 +79,17 @@ record Groups(Database database, AddressBook book, Tombstones tombstones) {
     }
 
     /** True if it has removed them. Otherwise the list with that invitation may be yet to come. */
-    boolean onLeft(String groupKey, Contact person, long invitation) throws IOException {
+    boolean onLeft(String groupKey, Contact person, Leave leave) throws IOException {
+        long invitation = leave.invitation();
         byte[] ended = Tombstones.ofInvitation(groupKey, person.key(), invitation);
         if (tombstones.has(ended)) return false;
         Optional<Contact> group = book.withKey(groupKey);
         if (group.isPresent() && invitationOf(group.get(), person).equals(Optional.of(invitation))) {
-            tombstones.add(ended, group.get().id());
+            if (leave.isFinal()) tombstones.add(ended, group.get().id());
             remove(group.get(), person);
             return true;
         }
-        tombstones.add(ended, person.id());
+        if (leave.isFinal()) tombstones.add(ended, person.id());
         tombstones.keepNewest(person.id(), MAX_EARLY_TOMBSTONES);
         return false;
     }

@@ -11,9 +11,10 @@ final class Inbox {
     private final ChatFile file;
     private final Receiver receiver;
     private final StrangerQuota strangers;
-    private final PendingAcks acks = new PendingAcks();
+    private final PendingAcks acks;
 
-    Inbox(ChatFile file) {
+    Inbox(ChatFile file, long quota) {
+        acks = new PendingAcks(quota);
         this.file = file;
         receiver = new Receiver(file);
         strangers = new StrangerQuota(file.book);

@@ -13,7 +13,8 @@ import org.hollowmere.store.sql.Database;
 
 /** How far each of our messages has come, for each of its recipients. */
 record Outbox(Database database, InstantSource clock, Tombstones tombstones) {
-    private static final String SELECT = "SELECT message, person, state, parts_stored, until, number FROM delivery ";
+    private static final String SELECT =
+            "SELECT message, person, state, parts_stored, until, number, previous FROM delivery ";
 
     enum State {
         WAITING,
@@ -24,15 +25,23 @@ record Outbox(Database database, InstantSource clock, Tombstones tombstones) {
     }
 
     /** {@code until} is when the first part expires. */
-    record Delivery(long message, long person, State state, int partsStored, Instant until, long number) {}
+    record Delivery(
+            long message, long person, State state, int partsStored, Instant until, long number, long previous) {}
 
     /** Numbers begin at random, so that those of another machine with our keys do not meet them. */
     void add(History.Message message, Contact person) throws IOException {
         long last = database.number("SELECT last_number FROM contact WHERE id = ?", person.id());
         long number = 1 + (last == Post.NO_NUMBER ? Platform.current().random().nextLong(Post.MAX_NUMBER / 2) : last);
-        database.update("UPDATE contact SET last_number = ? WHERE id = ?", number, person.id());
         database.update(
-                "INSERT INTO delivery (message, person, number) VALUES (?, ?, ?)", message.id(), person.id(), number);
+                "INSERT INTO delivery (message, person, number, previous) SELECT ?, id, ?, last_tag FROM contact WHERE id = ?",
+                message.id(),
+                number,
+                person.id());
+        database.update(
+                "UPDATE contact SET last_number = ?, last_tag = ? WHERE id = ?",
+                number,
+                Post.tagOf(message.post()),
+                person.id());
     }
 
     List<Delivery> of(History.Message message) throws IOException {
@@ -114,6 +123,7 @@ record Outbox(Database database, InstantSource clock, Tombstones tombstones) {
                 State.valueOf(row.getString(3)),
                 row.getInt(4),
                 Instant.ofEpochMilli(row.getLong(5)),
-                row.getLong(6));
+                row.getLong(6),
+                row.getLong(7));
     }
 }

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.chat;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,8 +12,8 @@ import org.hollowmere.client.Event;
 
 /**
  * How far each stream of one connection may be acknowledged. An ack erases mail at the hosts, with all before it in its stream.
- * So none passes a part of an unfinished file, which another machine may have to fetch from its start. The drop's quota bounds
- * what is held.
+ * So none passes a part of an unfinished file, which another machine may have to fetch from its start. But parts that could
+ * fill the drop are acknowledged, or the rest would never come.
  */
 final class PendingAcks {
     private static final long NOTHING = -1;
@@ -36,6 +37,15 @@ final class PendingAcks {
 
     private final Set<Stream> changed = new LinkedHashSet<>();
 
+    private final Map<Long, Long> heldBytes = new HashMap<>();
+    private final long mostHeld;
+    private long allHeld;
+
+    /** Strangers, and correspondents, each have a quarter of the token's quota. Half of that stays free. */
+    PendingAcks(long quota) {
+        mostHeld = quota / 8;
+    }
+
     /** For a message that has been saved or discarded. */
     void add(Event.Message message) {
         Stream stream = streams.computeIfAbsent(message.stream(), Stream::new);
@@ -50,16 +60,28 @@ final class PendingAcks {
         stream.limits.putIfAbsent(file, stream.handled);
         byFile.computeIfAbsent(file, _ -> new LinkedHashSet<>()).add(stream);
         add(part);
+        heldBytes.merge(file, (long) part.data().length, Long::sum);
+        allHeld += part.data().length;
+        if (allHeld > mostHeld)
+            stopHolding(Collections.max(heldBytes.entrySet(), Map.Entry.comparingByValue())
+                    .getKey());
         return isFirst;
     }
 
     /** Once the file is whole, or no longer wanted. */
     void release(long file) {
+        stopHolding(file);
+        byFile.remove(file);
+    }
+
+    private void stopHolding(long file) {
         for (Stream stream : byFile.getOrDefault(file, Set.of())) {
             stream.limits.remove(file);
             changed.add(stream);
         }
-        byFile.remove(file);
+        byFile.replace(file, new LinkedHashSet<>());
+        allHeld -= heldBytes.getOrDefault(file, 0L);
+        heldBytes.remove(file);
     }
 
     List<Long> unfinishedFiles() {

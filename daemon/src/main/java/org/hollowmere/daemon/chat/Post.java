@@ -16,6 +16,7 @@ import org.hollowmere.store.wire.Encoding;
  * @param id random, and the same for every recipient and every try
  * @param group the group's key, or empty
  * @param number one more than that of the sender's last message to this recipient. The first is random
+ * @param previous the {@link #tagOf tag} of that last message, or 0. A restored history gives its numbers out again
  * @param seen what the sender has whole from the recipient
  * @param text the words, or the name of the file or group
  */
@@ -24,6 +25,7 @@ record Post(
         Kind kind,
         String group,
         long number,
+        long previous,
         List<Seen> seen,
         String text,
         int part,
@@ -41,7 +43,7 @@ record Post(
     /** No text begins so, since UTF-8 never has 0xff. */
     private static final byte[] MAGIC = {(byte) 0xff, 'c', 'h', 'a', 't'};
 
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int MAX_PARTS = Math.ceilDiv(MAX_FILE_BYTES, PART_BYTES);
     private static final int MAX_DATA_BYTES = 256 << 10;
     private static final int MAX_ID_BYTES = 128;
@@ -57,6 +59,25 @@ record Post(
 
     /** The message with the id {@code last}, and those just before it: {@code count} in all. */
     record Seen(String last, long count) {}
+
+    /** One that follows no other. */
+    Post(
+            String id,
+            Kind kind,
+            String group,
+            long number,
+            List<Seen> seen,
+            String text,
+            int part,
+            int parts,
+            byte[] data) {
+        this(id, kind, group, number, 0, seen, text, part, parts, data);
+    }
+
+    /** Ids are random, and only their sender could be deceived, so a plain hash will do. */
+    static long tagOf(String id) {
+        return Integer.toUnsignedLong(id.hashCode());
+    }
 
     static String newId() {
         return UUID.randomUUID().toString();
@@ -77,14 +98,14 @@ record Post(
     }
 
     Post withData(byte[] other) {
-        return new Post(id, kind, group, number, seen, text, part, parts, other);
+        return new Post(id, kind, group, number, previous, seen, text, part, parts, other);
     }
 
     byte[] toBytes() {
         var out = new WireWriter().bytes(MAGIC).u8(VERSION).u8(kind.ordinal());
         Encoding.writeText(out, id);
         Encoding.writeText(out, group);
-        Encoding.writeList(out.i64(number), seen, (range, _) -> {
+        Encoding.writeList(out.i64(number).u32(previous), seen, (range, _) -> {
             Encoding.writeText(out, range.last);
             out.u32(range.count);
         });
@@ -92,16 +113,18 @@ record Post(
         return out.u16(part).u16(parts).bytes(data).toBytes();
     }
 
-    /** Posts of version 1 may still wait at the hosts. */
+    /** Posts of earlier versions may still wait at the hosts. */
     private static Post read(WireReader in) throws Malformed {
         if (!Arrays.equals(in.bytes(MAGIC.length), MAGIC)) throw new Malformed("it is not a post");
-        boolean isFirst = Encoding.version(in, 1, VERSION) == 1;
+        int version = Encoding.version(in, 1, VERSION);
+        boolean isFirst = version == 1;
         Kind kind = in.oneOf(Kind.values());
         var post = new Post(
                 Encoding.text(in, MAX_ID_BYTES),
                 kind,
                 Encoding.text(in, MAX_ID_BYTES),
                 isFirst ? NO_NUMBER : in.i64(),
+                version < 3 ? 0 : in.u32(),
                 isFirst
                         ? List.of(new Seen(Encoding.text(in, MAX_ID_BYTES), 1))
                         : Encoding.list(in, MAX_SEEN, _ -> new Seen(Encoding.text(in, MAX_ID_BYTES), in.u32())),

@@ -10,7 +10,7 @@ import org.hollowmere.store.sql.Database;
  * acknowledgements do. What was discarded, has expired or is unfinished is in none.
  */
 record Receipts(Database database) {
-    private record Range(long row, long first, long last, String post) {}
+    private record Range(long row, long first, long last, String post, long previous) {}
 
     List<Post.Seen> owedTo(Contact person) throws IOException {
         return database.query(
@@ -27,8 +27,12 @@ record Receipts(Database database) {
     void add(Contact person, Post post) throws IOException {
         long number = post.number();
         boolean isNumbered = number != Post.NO_NUMBER;
-        Optional<Range> before = isNumbered ? find(person, "last = ?", number - 1) : Optional.empty();
-        Optional<Range> after = isNumbered ? find(person, "first = ?", number + 1) : Optional.empty();
+        Optional<Range> before = isNumbered
+                ? find(person, "last = ?", number - 1).filter(range -> Post.tagOf(range.post) == post.previous())
+                : Optional.empty();
+        Optional<Range> after = isNumbered
+                ? find(person, "first = ?", number + 1).filter(range -> range.previous == Post.tagOf(post.id()))
+                : Optional.empty();
         if (before.isPresent() && after.isPresent())
             database.update("DELETE FROM seen WHERE rowid = ?", after.get().row);
         Optional<Long> oldest = database.first(
@@ -37,13 +41,14 @@ record Receipts(Database database) {
                 person.id(),
                 Post.MAX_SEEN - 1);
         database.update(
-                "REPLACE INTO seen (rowid, person, first, last, post, changed)"
-                        + " SELECT ?1, ?2, ?3, ?4, ?5, coalesce(max(changed), 0) + 1 FROM seen WHERE person = ?2",
+                "REPLACE INTO seen (rowid, person, first, last, post, previous, changed)"
+                        + " SELECT ?1, ?2, ?3, ?4, ?5, ?6, coalesce(max(changed), 0) + 1 FROM seen WHERE person = ?2",
                 before.or(() -> after).map(Range::row).or(() -> oldest).orElse(null),
                 person.id(),
                 before.map(Range::first).orElse(number),
                 after.map(Range::last).orElse(number),
-                after.map(Range::post).orElse(post.id()));
+                after.map(Range::post).orElse(post.id()),
+                before.map(Range::previous).orElse(post.previous()));
     }
 
     void forget(Contact person) throws IOException {
@@ -52,9 +57,9 @@ record Receipts(Database database) {
 
     private Optional<Range> find(Contact person, String condition, long number) throws IOException {
         return database.first(
-                "SELECT rowid, first, last, post FROM seen WHERE person = ? AND " + condition
+                "SELECT rowid, first, last, post, previous FROM seen WHERE person = ? AND " + condition
                         + " ORDER BY changed DESC",
-                row -> new Range(row.getLong(1), row.getLong(2), row.getLong(3), row.getString(4)),
+                row -> new Range(row.getLong(1), row.getLong(2), row.getLong(3), row.getString(4), row.getLong(5)),
                 person.id(),
                 number);
     }

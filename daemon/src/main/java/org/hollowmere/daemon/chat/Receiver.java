@@ -81,7 +81,7 @@ record Receiver(ChatFile file) {
         } catch (Malformed _) {
             return false;
         }
-        if (!file.groups.onLeft(post.group(), sender, leave.invitation())) return false;
+        if (!file.groups.onLeft(post.group(), sender, leave)) return false;
         Contact group = file.book.withKey(post.group()).orElseThrow();
         // Only if it must, since this shows the members that we are online.
         boolean hasToldAll = leave.list() != MemberList.NO_ID

@@ -184,6 +184,7 @@ final class Sender {
                         message.kind(),
                         message.group(),
                         next.get().number(),
+                        next.get().previous(),
                         file.receipts.owedTo(person),
                         message.text(),
                         part,

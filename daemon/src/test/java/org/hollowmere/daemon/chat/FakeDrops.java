@@ -51,6 +51,7 @@ final class FakeDrops implements Closeable {
     final Queue<Fate> fates = new LinkedBlockingQueue<>();
 
     volatile boolean losesAcks;
+    volatile long quota = 1 << 30;
     volatile long until = Instant.parse("2100-01-15T12:00:00Z").toEpochMilli();
     volatile boolean woken;
 
@@ -137,7 +138,7 @@ final class FakeDrops implements Closeable {
             return;
         }
         woken |= request.text("op").equals("wake");
-        write(client, Json.object("id", id, "ok", true, "address", addressOf(drop), "drop", drop));
+        write(client, Json.object("id", id, "ok", true, "address", addressOf(drop), "drop", drop, "quota", quota));
         if (request.text("op").equals("open")) {
             readers.put(drop, client);
             waitingAt(drop).forEach(message -> write(client, message));

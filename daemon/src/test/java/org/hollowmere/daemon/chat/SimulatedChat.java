@@ -47,7 +47,7 @@ final class SimulatedChat implements Commands.Actions, Closeable {
         file.book.setOwnCard(card);
         commands = new Commands(file, new Person.FakeScreen(true), LocalFile::of, this);
         sender = new Sender(file, this::accept, (_, task) -> timers.add(task), new Unheard());
-        inbox = new Inbox(file);
+        inbox = new Inbox(file, Long.MAX_VALUE);
     }
 
     /** False if a line is refused. */
@@ -67,7 +67,7 @@ final class SimulatedChat implements Commands.Actions, Closeable {
         fetched.clear();
         timers.clear();
         sender = new Sender(file, this::accept, (_, task) -> timers.add(task), new Unheard());
-        inbox = new Inbox(file);
+        inbox = new Inbox(file, Long.MAX_VALUE);
         sender.sendWaiting();
     }
 

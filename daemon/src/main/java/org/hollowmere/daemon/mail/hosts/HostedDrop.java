@@ -51,6 +51,10 @@ public final class HostedDrop implements Drop {
         return secrets.address(hosts.addresses());
     }
 
+    public long quotaBytes() {
+        return token.quotaBytes();
+    }
+
     /** For the letters that this mailbox sends. */
     public Letter.ReplyTo replyTo(int today) {
         return new Letter.ReplyTo(address(), secrets.pass(today));

@@ -31,7 +31,7 @@ public final class ChatTarget implements Target {
     private final List<Card> cards = new ArrayList<>();
 
     private final List<String> groups = new ArrayList<>(List.of(""));
-    private final Inbox inbox = new Inbox(file);
+    private final Inbox inbox = new Inbox(file, Long.MAX_VALUE);
     private long seq;
 
     public ChatTarget() throws Exception {
