@@ -209,3 +209,34 @@ def white_word(doc: Document) -> None:
 @case(asks="may lie over")
 def cells_behind_a_white_shape(doc: Document) -> None:
     doc.shape(sheet(doc).DrawPage, "Rectangle", FillColor=0xFFFFFF, Position=struct("awt.Point", 0, 0))
+
+
+@case("ods", asks="rows, columns or cells")
+def hide_all(doc: Document) -> None:
+    cells(doc, "A2").CellProtection = assign(cells(doc, "A2").CellProtection, IsHidden=True)
+    sheet(doc).protect("")
+
+
+@case()
+def list_of_choices(doc: Document) -> None:
+    rule = assign(cells(doc, "C2").Validation, Type="LIST")
+    rule.setFormula1(f'"{SECRET}";"other"')
+    cells(doc, "C2").Validation = rule
+
+
+@case()
+def blank_link(doc: Document) -> None:
+    cells(doc, "C4").Formula = f'=IF(A4="";"";HYPERLINK("https://corp.example/{SECRET}"&A4;"open"))'
+
+
+@case()
+def drawn_once(doc: Document) -> None:
+    cells(doc, "C2").Formula = '="No. "&RANDBETWEEN.NV(1;999999)'
+
+
+@case("ods")
+def computed_by_hand(doc: Document) -> None:
+    cells(doc, "B4").Formula = "=SUM(B2:B3)"
+    doc.model.calculateAll()
+    doc.model.enableAutomaticCalculation(False)
+    cells(doc, "B2").Value = 5000

@@ -204,3 +204,27 @@ def nearly_blue_on_blue(doc: Document) -> None:
 def white_text_beside_a_picture(doc: Document) -> None:
     doc.shape(slide(doc), "GraphicObject", Graphic=doc.picture(), Position=struct("awt.Point", 15000, 8000))
     doc.shape(slide(doc), "Text", String=SECRET, CharColor=0xFFFFFF)
+
+
+@case(asks="hidden pictures or shapes")
+def master_switched_off(doc: Document) -> None:
+    doc.shape(slide(doc).MasterPage, "Text", String=SECRET)
+    slide(doc).IsBackgroundObjectsVisible = False
+
+
+@case(asks="off the slide")
+def group_beside_the_slide(doc: Document) -> None:
+    members = doc.office.service("drawing.ShapeCollection")
+    for y in 0, 5000:
+        members.add(doc.shape(slide(doc), "Text", String="Draft", Position=struct("awt.Point", -12000, y)))
+    slide(doc).group(members)
+
+
+@case(asks="too small")
+def tiny_letters(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String=SECRET, CharHeight=2)
+
+
+@case(asks="colour of its background")
+def black_highlight(doc: Document) -> None:
+    doc.shape(slide(doc), "Text", String=SECRET, CharColor=0, CharBackColor=0)

@@ -548,3 +548,8 @@ def nearly_white_text(doc: Document) -> None:
 @case(asks="colour of its background")
 def blue_in_a_blue_shape(doc: Document) -> None:
     doc.shape(doc.model.DrawPage, "Ellipse", String=SECRET, CharColor=0x000080, FillColor=0x000080)
+
+
+@case(asks="may lie over")
+def marker_stroke(doc: Document) -> None:
+    doc.shape(doc.model.DrawPage, "Line", AnchorType="AT_PARAGRAPH", LineWidth=600, LineColor=0)

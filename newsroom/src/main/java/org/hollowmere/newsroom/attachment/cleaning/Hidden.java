@@ -29,6 +29,9 @@ enum Hidden {
     /** The workbook behind a chart, the cache of a pivot table, or an embedded document. */
     DATA;
 
+    /** A line as wide as this can strike out small print. */
+    static final double MARKER_MILLIMETRES = 2;
+
     /** Whether a shape among text or cells is such as people cover words with, unlike an arrow or a stamp. */
     static boolean isPatch(boolean isRectangle, String fill) {
         return isRectangle ? !fill.isEmpty() : Colours.blend(fill, Colours.WHITE);

@@ -164,6 +164,7 @@ final class HiddenInOpenDocument implements XmlWalk {
         if (tag.name().equals("page") && property(style, "visibility").equals("hidden"))
             cleaning.ask(Hidden.SLIDES, "");
         if (POSITIVE_LENGTH.matcher(property(style, "clip")).find()) cleaning.ask(Hidden.CROPPED, "");
+        hideIf(property(style, "cell-protect").equals("hidden-and-protected"), tag, Hidden.CELLS);
         hideIf(TINY.matcher(property(style, "font-size")).matches(), tag, Hidden.TEXT);
         if (property(style, "fill-color").equals("#000000")
                 && property(style, "fill").matches("solid|")

@@ -3,8 +3,6 @@ package org.hollowmere.newsroom.attachment.cleaning;
 import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.attribute;
 import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.child;
 
-import java.awt.geom.Point2D;
-import java.awt.geom.Rectangle2D;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -22,8 +20,6 @@ final class HiddenInOpenXml implements XmlWalk {
     private final Cleaning cleaning;
     private final BitSet blankStyles = new BitSet();
     private final BitSet hiddenColumns = new BitSet();
-    private final Rectangle2D slide = new Rectangle2D.Double();
-    private final Point2D corner = new Point2D.Double();
     private final BitSet filledStyles = new BitSet();
     private final BitSet partlyWhiteStrings = new BitSet();
 
@@ -44,8 +40,6 @@ final class HiddenInOpenXml implements XmlWalk {
         var search = new HiddenInOpenXml(cleaning);
         byte[] styles = copy.get("xl/styles.xml");
         if (styles != null) search.readCellStyles(XmlTree.parse(styles));
-        byte[] presentation = copy.get("ppt/presentation.xml");
-        if (presentation != null) search.walk(presentation);
         var word = new HiddenInWord(copy, cleaning);
         for (var part : copy.entrySet()) {
             if (part.getKey().matches("(.*/)?(embeddings|pivotCache)/.*")) cleaning.ask(Hidden.DATA, "");
@@ -82,19 +76,15 @@ final class HiddenInOpenXml implements XmlWalk {
             case "sld" -> askIf(tag.get("show").matches("0|false"), Hidden.SLIDES, "");
             case "cNvPr", "docPr" -> askIf(tag.isOn("hidden"), Hidden.SHAPES, "");
             case "shape", "rect" -> askIf(tag.get("style").contains("visibility:hidden"), Hidden.SHAPES, "");
-            case "sldSz" -> slide.setRect(0, 0, length(tag.get("cx")), length(tag.get("cy")));
-            case "off" -> corner.setLocation(length(tag.get("x")), length(tag.get("y")));
-            case "ext" ->
+            case "ln" ->
                 askIf(
-                        tag.isBelow("xfrm")
-                                && tag.isWithin("sld")
-                                && !tag.isWithin("grpSp")
-                                && !slide.intersects(
-                                        corner.getX() - 1,
-                                        corner.getY() - 1,
-                                        length(tag.get("cx")) + 2,
-                                        length(tag.get("cy")) + 2),
-                        Hidden.SHAPES,
+                        tag.isBelow("spPr")
+                                && !tag.isWithin("sldLayout")
+                                && !tag.isWithin("sldMaster")
+                                && !tag.isWithin("theme")
+                                && length(tag.get("w")) / OpenXmlShapes.UNITS_IN_A_MILLIMETRE
+                                        >= Hidden.MARKER_MILLIMETRES,
+                        Hidden.OVERLAID,
                         "");
             case "srgbClr", "schemeClr", "prstClr" ->
                 askIf(
@@ -166,6 +156,11 @@ final class HiddenInOpenXml implements XmlWalk {
                         .map(HiddenInOpenXml::colour)
                         .orElse("FFFFFF"))
                 .toList();
+        List<Boolean> tiny = listed(styles, "fonts").stream()
+                .map(font -> child(font, "sz")
+                        .filter(size -> attribute(size, "val").matches("[0-2](\\.\\d+)?"))
+                        .isPresent())
+                .toList();
         int number = 0;
         for (Element style : listed(styles, "cellXfs")) {
             int font = Integer.parseInt("0" + attribute(style, "fontId"));
@@ -174,6 +169,7 @@ final class HiddenInOpenXml implements XmlWalk {
             blankStyles.set(
                     number++,
                     blankFormats.contains(attribute(style, "numFmtId"))
+                            || (font < tiny.size() && tiny.get(font))
                             || (font < letters.size()
                                     && fill < fills.size()
                                     && Colours.blend(letters.get(font), fills.get(fill))));

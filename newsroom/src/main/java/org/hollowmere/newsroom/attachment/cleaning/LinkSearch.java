@@ -56,6 +56,9 @@ final class LinkSearch {
     /** Whether the formula of this cell must go, and no value has yet been seen that would be shown in its place. */
     private boolean awaitsValue;
 
+    /** Whether the program that saved this cell says that its result is text, which may then be empty. */
+    private boolean isComputed;
+
     private boolean emptiesCell;
 
     private LinkSearch() {}
@@ -89,7 +92,7 @@ final class LinkSearch {
                 attributes(xml, number);
             } else if (xml.isEndElement()) {
                 element = "";
-                emptiesCell |= awaitsValue && CELLS.contains(xml.getLocalName());
+                emptiesCell |= awaitsValue && !isComputed && CELLS.contains(xml.getLocalName());
             } else if (xml.isCharacters()) {
                 text(element, number, xml.getText());
             }
@@ -101,6 +104,9 @@ final class LinkSearch {
         String element = xml.getLocalName();
         if (CELLS.contains(element)) {
             awaitsValue = false;
+            isComputed = "str".equals(xml.getAttributeValue(null, "t"));
+        } else if (element.equals("p")) {
+            isComputed = true;
         } else if (OPAQUE_ELEMENTS.contains(element)) {
             add(OPAQUE);
             inText.set(number);
@@ -149,8 +155,10 @@ final class LinkSearch {
             inText.set(number);
             awaitsValue |= element.equals("f");
             if (element.equals("f") && !formulaGroup.isEmpty()) sharedFormulas.add(formulaGroup);
-        } else if (!text.isBlank() && !text.equals("0")) {
+        } else if (text.equals("0")) {
             // Programs that export a spreadsheet compute nothing, and write no value or 0.
+            isComputed = false;
+        } else if (!text.isBlank()) {
             awaitsValue = false;
         }
     }

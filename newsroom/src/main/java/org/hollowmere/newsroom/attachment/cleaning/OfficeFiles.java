@@ -31,9 +31,9 @@ import org.w3c.dom.Element;
  * holds the file back. The copy is then searched again, and is trusted only if it names nobody and has no hidden address.
  */
 final class OfficeFiles {
-    private static final String TYPES = "[Content_Types].xml";
-    private static final String ENTRANCE = "_rels/.rels";
-    private static final String MANIFEST = "META-INF/manifest.xml";
+    static final String TYPES = "[Content_Types].xml";
+    static final String ENTRANCE = "_rels/.rels";
+    static final String MANIFEST = "META-INF/manifest.xml";
 
     private static final Pattern CONTENT =
             Pattern.compile("(word/(document|styles|numbering|fontTable|footnotes|endnotes|header|footer|settings)"
@@ -56,7 +56,7 @@ final class OfficeFiles {
 
     /** Any comments have been found before. Excel makes its list of formulas anew. */
     private static final Pattern NOT_SHOWN = Pattern.compile(
-            "(docProps|docMetadata|customXml|\\[trash]|_xmlsignatures|Thumbnails|Configurations2|ObjectReplacements|Fonts)/.*"
+            "(docProps|docMetadata|(?i:customXml)|\\[trash]|_xmlsignatures|Thumbnails|Configurations2|ObjectReplacements|Fonts)/.*"
                     + "|([^/]+/){0,3}(meta\\.xml|settings\\.xml|manifest\\.rdf|Configurations2/.*)|layout-cache"
                     + "|META-INF/\\w*signatures\\.xml"
                     + "|(word|xl|ppt)/((printerSettings|tags|fonts|glossary|webextensions|persons|changesInfos|revisions)/.*"
@@ -125,6 +125,7 @@ final class OfficeFiles {
         }
         copyList(TYPES, "PartName");
         copyList(MANIFEST, "full-path");
+        SavedResults.keep(original, copy);
 
         new OfficeDetails(copy).names().forEach(name -> cleaning.ask(Hidden.NAMES, name));
         askAboutHidden();
@@ -214,6 +215,9 @@ final class OfficeFiles {
         } else {
             rules = new OfficeXml(
                     name, usedStrings, name.matches("ppt/slide(Layout|Master)s/.*") && !behindSlides.contains(name));
+            // The copy loses that extension, and so would play all of the recording.
+            if (name.startsWith("ppt/slides/")
+                    && !XmlTree.all(XmlTree.parse(part), "trim").isEmpty()) cleaning.ask(Hidden.CROPPED, "");
             accepted = WordStories.includes(name) ? stories.asShown(part) : part;
         }
         copy.put(name, XmlFilter.apply(withoutAddresses(accepted), rules));

@@ -4,6 +4,7 @@ import java.awt.geom.AffineTransform;
 import java.awt.geom.Rectangle2D;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -27,6 +28,10 @@ final class OpenDocumentShapes {
     private final Cleaning cleaning;
     private final Map<String, Rectangle2D> pages = new HashMap<>();
     private final Map<String, Master> masters = new HashMap<>();
+
+    /** For each master of a slide, whether any slide shows its shapes. */
+    private final IdentityHashMap<Master, Boolean> shown = new IdentityHashMap<>();
+
     private final List<Slide.Words> words = new ArrayList<>();
     private @Nullable Master master;
     private @Nullable Slide slide;
@@ -37,7 +42,7 @@ final class OpenDocumentShapes {
     private boolean isPicture;
     private boolean isObject;
 
-    private record Master(@Nullable Rectangle2D page, String background, List<Slide.Shape> shapes) {}
+    private record Master(Rectangle2D page, String background, List<Slide.Shape> shapes) {}
 
     OpenDocumentShapes(BinaryOperator<String> property, Cleaning cleaning) {
         this.property = property;
@@ -53,13 +58,23 @@ final class OpenDocumentShapes {
                                 0, 0, millimetres(tag.get("page-width")), millimetres(tag.get("page-height"))));
             case "master-page" -> {
                 master = new Master(
-                        pages.get(tag.get("page-layout-name")), backgroundOf(tag, Colours.WHITE), new ArrayList<>());
+                        pages.getOrDefault(tag.get("page-layout-name"), new Rectangle2D.Double()),
+                        backgroundOf(tag, Colours.WHITE),
+                        new ArrayList<>());
                 masters.put(tag.get("name"), master);
             }
             case "page" -> {
                 master = masters.getOrDefault(
-                        tag.get("master-page-name"), new Master(null, Colours.WHITE, new ArrayList<>()));
-                slide = new Slide(backgroundOf(tag, master.background), master.shapes, cleaning);
+                        tag.get("master-page-name"),
+                        new Master(new Rectangle2D.Double(), Colours.WHITE, new ArrayList<>()));
+                boolean showsMaster = !property.apply(tag.get("style-name"), "background-objects-visible")
+                        .equals("false");
+                shown.merge(master, showsMaster, Boolean::logicalOr);
+                slide = new Slide(
+                        master.page,
+                        backgroundOf(tag, master.background),
+                        showsMaster ? master.shapes : List.of(),
+                        cleaning);
             }
             case "image" -> isPicture = depth > 0;
             case "enhanced-geometry" -> {
@@ -69,6 +84,10 @@ final class OpenDocumentShapes {
             case "table", "object" -> isObject = depth > 0;
             default -> {}
         }
+        String style = tag.get("style-name");
+        if (millimetres(property.apply(style, "stroke-width")) >= Hidden.MARKER_MILLIMETRES
+                && tag.isWithin("body")
+                && !property.apply(style, "stroke").equals("none")) cleaning.ask(Hidden.OVERLAID, "");
         if (depth > 0 || (!tag.get("width").isEmpty() && !tag.isWithin("notes"))) depth++;
     }
 
@@ -78,15 +97,20 @@ final class OpenDocumentShapes {
     }
 
     void end(Tag tag) {
+        if (tag.name().equals("body")) {
+            shown.forEach((own, isShown) -> {
+                if (!isShown) own.shapes.forEach(shape -> shape.askAbout(Hidden.SHAPES, cleaning));
+            });
+        }
         if (depth == 0 || --depth > 0) return;
         var shape = new Slide.Shape(placeOf(tag), fillOf(tag), isPicture || isObject, List.copyOf(words));
         words.clear();
         isPicture = isObject = false;
         if (master != null && tag.isWithin("master-page")) {
-            master.shapes.add(shape);
+            boolean isPlaceholder = !tag.get("class").isEmpty();
+            if (!isPlaceholder) master.shapes.add(shape);
         } else if (slide != null && tag.isWithin("page")) {
             slide.addInFront(shape);
-            if (isOffSlide(shape.place())) cleaning.ask(Hidden.SHAPES, "");
         } else if (tag.isWithin("body") && mayCover(tag, shape)) {
             cleaning.ask(Hidden.OVERLAID, "");
         }
@@ -128,12 +152,6 @@ final class OpenDocumentShapes {
         boolean isRectangle = tag.name().matches("rect|frame")
                 || tag.get(OUTLINE).matches("(round-)?rectangle|ooxml-(rect|roundRect)");
         return !shape.isPicture() && Hidden.isPatch(isRectangle, shape.fill());
-    }
-
-    private boolean isOffSlide(Rectangle2D place) {
-        Rectangle2D page = master == null ? null : master.page;
-        return page != null
-                && !page.intersects(place.getX(), place.getY(), place.getWidth() + 1, place.getHeight() + 1);
     }
 
     private static Rectangle2D placeOf(Tag shape) {

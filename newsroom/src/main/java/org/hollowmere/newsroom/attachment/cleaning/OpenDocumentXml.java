@@ -22,12 +22,13 @@ final class OpenDocumentXml implements PartRules {
             "change-end",
             "font-face-src",
             "script",
+            "content-validations",
             "table-source",
             "cell-range-source",
             "section-source");
 
     private static final Pattern UNSEEN_ATTRIBUTES =
-            Pattern.compile("(paragraph-)?rsid|protection-key.*|printer-name|description");
+            Pattern.compile("(paragraph-)?rsid|protection-key.*|printer-name|description|content-validation-name");
 
     /**
      * A viewer would compute these again from the properties, the file's name, a database or its own user.
@@ -97,6 +98,7 @@ final class OpenDocumentXml implements PartRules {
                 || (name.equals("name")
                         && SHAPES.matcher(element.getLocalPart()).matches()
                         && !uses.isUsed(value))
+                || (name.equals("name") && element.getLocalPart().equals("a"))
                 // When it was saved, by its owner's clock.
                 || (isClock(element.getLocalPart())
                         && element.getNamespaceURI().endsWith(":text:1.0")

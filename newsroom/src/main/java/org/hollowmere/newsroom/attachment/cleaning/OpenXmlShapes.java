@@ -10,14 +10,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.w3c.dom.Element;
 
 /** Finds what shapes and pictures hide in the copy of an Office Open XML file. */
 final class OpenXmlShapes {
-    private static final double UNITS_IN_A_MILLIMETRE = 36_000;
+    static final double UNITS_IN_A_MILLIMETRE = 36_000;
     private static final double UNITS_IN_A_DEGREE = 60_000;
 
     interface Relationships {
@@ -25,6 +27,11 @@ final class OpenXmlShapes {
     }
 
     private final Map<String, Element> parsed = new HashMap<>();
+
+    /** For each master and layout of a slide, whether any slide shows its shapes. */
+    private final Map<Element, Boolean> shown = new LinkedHashMap<>();
+
+    private final Rectangle2D page = new Rectangle2D.Double();
     private final Map<String, byte[]> copy;
     private final Relationships relationships;
     private final Cleaning cleaning;
@@ -38,12 +45,17 @@ final class OpenXmlShapes {
 
     static void find(Map<String, byte[]> copy, Relationships relationships, Cleaning cleaning) throws IOException {
         var search = new OpenXmlShapes(copy, relationships, cleaning);
+        byte[] presentation = copy.get("ppt/presentation.xml");
+        if (presentation != null) search.page.setRect(rectangle(XmlTree.parse(presentation), "", "sldSz"));
         for (var part : copy.entrySet()) {
             String name = part.getKey();
             if (name.matches("ppt/slides/[^/]*\\.xml")) search.searchSlide(name, XmlTree.parse(part.getValue()));
             if (name.matches("xl/drawings/[^/]*\\.xml")) search.searchPatches(XmlTree.parse(part.getValue()));
             if (name.matches("word/document\\d*\\.xml")) search.searchText(XmlTree.parse(part.getValue()));
         }
+        search.shown.forEach((part, isShown) -> {
+            if (!isShown) search.fixedShapesOf(part).forEach(shape -> shape.askAbout(Hidden.SHAPES, cleaning));
+        });
     }
 
     /** What lies under a drawing is known only once the page is laid out, unless the text keeps clear of it. */
@@ -75,14 +87,16 @@ final class OpenXmlShapes {
         var placeholders = new HashMap<String, Element>();
         for (Element part : behind) {
             background = child(part, "cSld", "bg").flatMap(this::backgroundIn).orElse(background);
+            boolean isShown = Stream.concat(behind.stream().skip(behind.indexOf(part) + 1L), Stream.of(own))
+                    .noneMatch(inFront -> attribute(inFront, "showMasterSp").matches("0|false"));
+            shown.merge(part, isShown, Boolean::logicalOr);
+            if (isShown) inherited.addAll(fixedShapesOf(part));
             for (Element shape : shapesOf(part)) {
-                List<String> roles = rolesOf(shape);
-                if (roles.isEmpty()) inherited.add(describe(shape, shape));
-                else if (transformOf(shape).isPresent()) roles.forEach(role -> placeholders.put(role, shape));
+                if (transformOf(shape).isPresent()) rolesOf(shape).forEach(role -> placeholders.put(role, shape));
             }
         }
-        var slide =
-                new Slide(child(own, "cSld", "bg").flatMap(this::backgroundIn).orElse(background), inherited, cleaning);
+        var slide = new Slide(
+                page, child(own, "cSld", "bg").flatMap(this::backgroundIn).orElse(background), inherited, cleaning);
         for (Element shape : shapesOf(own)) {
             Element placed = rolesOf(shape).stream()
                     .filter(role -> transformOf(shape).isEmpty() && placeholders.containsKey(role))
@@ -91,6 +105,27 @@ final class OpenXmlShapes {
                     .orElse(shape);
             slide.addInFront(describe(shape, placed));
         }
+        for (Element run : all(own, "r")) {
+            if (!run.getTextContent().isBlank()
+                    && child(run, "rPr").filter(this::hidesLetters).isPresent())
+                cleaning.ask(Hidden.TEXT, run.getTextContent());
+        }
+    }
+
+    private boolean hidesLetters(Element format) {
+        boolean isUnderThreePoints = attribute(format, "sz").matches("[12]\\d\\d");
+        return isUnderThreePoints
+                || Colours.blend(
+                        child(format, "highlight").map(colours::colourIn).orElse(""),
+                        colours.fillIn(format).orElse(Colours.BLACK));
+    }
+
+    /** The shapes of a master or a layout that are not placeholders. */
+    private List<Slide.Shape> fixedShapesOf(Element part) {
+        return shapesOf(part).stream()
+                .filter(shape -> rolesOf(shape).isEmpty())
+                .map(shape -> describe(shape, shape))
+                .toList();
     }
 
     /** Its theme, its master and its layout. */

@@ -21,15 +21,25 @@ final class Slide {
      * @param place in millimetres
      * @param fill one of {@link Colours}, or empty if what is behind shows through
      */
-    record Shape(Rectangle2D place, String fill, boolean isPicture, List<Words> words) {}
+    record Shape(Rectangle2D place, String fill, boolean isPicture, List<Words> words) {
+        /** Unless it is a mere ornament. */
+        void askAbout(Hidden why, Cleaning cleaning) {
+            if (isPicture || !words.isEmpty()) cleaning.ask(why, words.isEmpty() ? "" : words.getFirst().text);
+        }
+    }
 
     private final List<Shape> shapes = new ArrayList<>();
+    private final Rectangle2D page;
     private final String background;
     private final Cleaning cleaning;
     private final int inherited;
 
-    /** @param ofMaster they lend their colours, but it is usual to cover them */
-    Slide(String background, List<Shape> ofMaster, Cleaning cleaning) {
+    /**
+     * @param page empty if its size is not known
+     * @param ofMaster they lend their colours, but it is usual to cover them
+     */
+    Slide(Rectangle2D page, String background, List<Shape> ofMaster, Cleaning cleaning) {
+        this.page = page;
         this.background = background;
         this.cleaning = cleaning;
         ofMaster.stream().limit(MAX_SHAPES).forEach(shapes::add);
@@ -41,6 +51,10 @@ final class Slide {
             cleaning.ask(Hidden.OVERLAID, "");
             return;
         }
+        Rectangle2D place = shape.place;
+        if (!page.isEmpty()
+                && !page.intersects(place.getX(), place.getY(), place.getWidth() + 1, place.getHeight() + 1))
+            cleaning.ask(Hidden.SHAPES, "");
         var grounds = new ArrayList<>(List.of(background));
         for (int i = 0; i < shapes.size(); i++) {
             Shape behind = shapes.get(i);
@@ -50,9 +64,7 @@ final class Slide {
                 if (behind.place.contains(shape.place.getCenterX(), shape.place.getCenterY())) grounds.clear();
                 grounds.add(behind.fill);
             }
-            if (shape.fill.isEmpty() || i < inherited) continue;
-            if (!behind.words.isEmpty()) cleaning.ask(Hidden.OVERLAID, behind.words.getFirst().text);
-            else if (behind.isPicture) cleaning.ask(Hidden.OVERLAID, "");
+            if (!shape.fill.isEmpty() && i >= inherited) behind.askAbout(Hidden.OVERLAID, cleaning);
         }
         for (Words words : shape.words) {
             if ((shape.fill.isEmpty() ? grounds : List.of(shape.fill))
