@@ -19,8 +19,9 @@ final class SavedResults {
 
     static void keep(Map<String, byte[]> original, Map<String, byte[]> copy) throws IOException {
         if (copy.containsKey("xl/workbook.xml") && isTrusted(original, "docProps/app.xml", "Application")) {
-            String part = "<Properties xmlns='%sextended-properties'><Application>%s</Application></Properties>";
-            copy.put("docProps/app.xml", part.formatted(OPEN_XML, PROGRAM).getBytes(UTF_8));
+            String part = "<Properties xmlns='%sextended-properties'><Application>%s</Application></Properties>"
+                    .formatted(OPEN_XML, PROGRAM);
+            copy.put("docProps/app.xml", part.getBytes(UTF_8));
             list(
                     copy,
                     OfficeFiles.TYPES,
@@ -73,12 +74,10 @@ final class SavedResults {
     /** A part of an OpenDocument file. */
     private static void add(Map<String, byte[]> copy, String kind, String namespace, String content)
             throws IOException {
-        String part =
-                "<office:document-%1$s xmlns:office='%2$soffice:1.0' xmlns='%2$s%3$s:1.0' xmlns:%3$s='%2$s%3$s:1.0'>"
-                        + "<office:%1$s>%4$s</office:%1$s></office:document-%1$s>";
-        copy.put(
-                kind + ".xml",
-                part.formatted(kind, OPEN_DOCUMENT, namespace, content).getBytes(UTF_8));
+        String part = """
+                <office:document-%1$s xmlns:office='%2$soffice:1.0' xmlns='%2$s%3$s:1.0' xmlns:%3$s='%2$s%3$s:1.0'>
+                <office:%1$s>%4$s</office:%1$s></office:document-%1$s>""".formatted(kind, OPEN_DOCUMENT, namespace, content);
+        copy.put(kind + ".xml", part.getBytes(UTF_8));
         list(
                 copy,
                 OfficeFiles.MANIFEST,
