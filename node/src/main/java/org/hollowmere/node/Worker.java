@@ -17,14 +17,14 @@ public final class Worker implements Executor {
         void run() throws Exception;
     }
 
-    private final RouterLoop loop;
+    private final Executor loop;
     private final ExecutorService thread;
 
     public Worker(String name, RouterLoop loop) {
         this(Executors.newSingleThreadExecutor(threads(name)), loop);
     }
 
-    private Worker(ExecutorService thread, RouterLoop loop) {
+    public Worker(ExecutorService thread, Executor loop) {
         this.loop = loop;
         this.thread = thread;
     }

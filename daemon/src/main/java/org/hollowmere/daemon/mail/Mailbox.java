@@ -23,7 +23,6 @@ import org.hollowmere.daemon.mail.hosts.HostedDrop;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Budget;
-import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,7 @@ public final class Mailbox implements Destination.Listener {
     private static final long ABSENCE_MILLIS = 24_000;
 
     private final Plan plan;
-    private final RouterLoop loop;
+    private final MailLoop loop;
     private final StorageJobs jobs;
     private final BiConsumer<Mailbox, StorageFailure> onTrouble;
     private final FullMailboxWarning fullWarning;
@@ -68,27 +67,27 @@ public final class Mailbox implements Destination.Listener {
     private long shownUpTo;
     private @Nullable MailboxCursor cursor;
 
-    Mailbox(RouterLoop loop, Executor threads, Plan plan, Budget budget, BiConsumer<Mailbox, StorageFailure> onTrouble)
+    Mailbox(MailLoop loop, Executor threads, Plan plan, Budget budget, BiConsumer<Mailbox, StorageFailure> onTrouble)
             throws Refused {
         this.plan = plan;
         this.loop = loop;
         this.onTrouble = onTrouble;
         jobs = new StorageJobs(loop, threads, this::onTrouble);
-        fullWarning = new FullMailboxWarning(plan.name(), plan.token() != null, loop::now);
+        fullWarning = new FullMailboxWarning(plan.name(), plan.token() != null, loop.timers()::now);
         groupCommit = new GroupCommit(loop, jobs, budget, this::onStored);
         acks = new AckQueue(
                 loop.whileOnline(),
                 jobs,
-                loop.router()::networkTime,
+                () -> loop.clock().now(),
                 () -> destination().isReady());
-        sleep = loop.router().sleep();
+        sleep = loop.sleep();
         destination = loop.destinations()
                 .open(plan.keys(), plan.publishes() && (plan.token() == null || !sleep.isEnabled()), this);
         stopListening = sleep.listen(this::onOnline);
-        slowWrite = loop.timer(this::onSlowWrite);
+        slowWrite = loop.timers().timer(this::onSlowWrite);
         renewedAt = loop.wallClock();
-        readerLeftAt = loop.now();
-        loadingTimeout = loop.after(LONGEST_LOADING_MILLIS, () -> refuseMail(stillLoading()));
+        readerLeftAt = loop.timers().now();
+        loadingTimeout = loop.timers().after(LONGEST_LOADING_MILLIS, () -> refuseMail(stillLoading()));
     }
 
     public Destination destination() {
@@ -144,7 +143,7 @@ public final class Mailbox implements Destination.Listener {
     public void detach() {
         if (cursor != null) shownUpTo = cursor.end();
         cursor = null;
-        readerLeftAt = loop.now();
+        readerLeftAt = loop.timers().now();
         store().onReaderGone();
     }
 
@@ -288,7 +287,7 @@ public final class Mailbox implements Destination.Listener {
     }
 
     boolean hasHadReaderWithin(long millis) {
-        return cursor != null || loop.now() - readerLeftAt < millis;
+        return cursor != null || loop.timers().now() - readerLeftAt < millis;
     }
 
     FullMailboxWarning fullWarning() {
@@ -319,7 +318,7 @@ public final class Mailbox implements Destination.Listener {
     private void findLabelsFor(MailboxCursor asker, int limit, Consumer<List<String>> found) {
         if (asker != cursor) return;
         if (unavailable != null) { // What is known here cannot be acknowledged.
-            loop.after(StorageJobs.RETRY_MILLIS / 4, () -> findLabelsFor(asker, limit, found));
+            loop.timers().after(StorageJobs.RETRY_MILLIS / 4, () -> findLabelsFor(asker, limit, found));
             return;
         }
         List<String> queued = groupCommit.queuedReadersLabels();
@@ -332,7 +331,7 @@ public final class Mailbox implements Destination.Listener {
             if (asker == cursor) found.accept(labels);
         };
         Consumer<StorageFailure> retry =
-                _ -> loop.after(StorageJobs.RETRY_MILLIS, () -> findLabelsFor(asker, limit, found));
+                _ -> loop.timers().after(StorageJobs.RETRY_MILLIS, () -> findLabelsFor(asker, limit, found));
         if (isWarm) jobs.runNow(job, onFound, retry);
         else jobs.run(job, onFound, retry);
     }
@@ -395,7 +394,7 @@ public final class Mailbox implements Destination.Listener {
                 failure -> {
                     if (failure.kind() == Kind.CONGESTED) onNotAway(true);
                     else refuseMail(failure);
-                    loop.after(StorageJobs.RETRY_MILLIS, () -> {
+                    loop.timers().after(StorageJobs.RETRY_MILLIS, () -> {
                         isProbing = false;
                         probe();
                     });

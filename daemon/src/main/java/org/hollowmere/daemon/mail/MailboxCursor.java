@@ -9,7 +9,6 @@ import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
 import org.hollowmere.daemon.mail.box.StreamMarks;
-import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
@@ -75,14 +74,14 @@ public final class MailboxCursor {
     private boolean ended;
 
     MailboxCursor(
-            Reader reader, RouterLoop loop, StorageJobs jobs, MailStore.Pass pass, AckQueue acks, long shownBefore) {
+            Reader reader, MailLoop loop, StorageJobs jobs, MailStore.Pass pass, AckQueue acks, long shownBefore) {
         this.reader = reader;
-        retry = loop.timer(this::proceed);
+        retry = loop.timers().timer(this::proceed);
         // On a router that sleeps, that would keep each call going. It closes whenever it has looked for mail.
-        closeAgain = loop.timer(() -> {
-            if (!loop.router().sleep().isEnabled()) closeOtherLogs();
+        closeAgain = loop.timers().timer(() -> {
+            if (!loop.sleep().isEnabled()) closeOtherLogs();
         });
-        pin = loop.timer(() -> acks.afterPending(this::pinShown));
+        pin = loop.timers().timer(() -> acks.afterPending(this::pinShown));
         this.jobs = jobs;
         this.pass = pass;
         direct = new Source(_ -> pass.read());

@@ -6,7 +6,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.StorageFailure;
-import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one mailbox's work on its {@link MailStore}, off the router's thread. Its callers each bound their own jobs. */
@@ -18,7 +17,7 @@ final class StorageJobs {
         T run(MailStore store) throws StorageFailure;
     }
 
-    private final RouterLoop loop;
+    private final MailLoop loop;
     private final Executor threads;
     private final Consumer<StorageFailure> onTrouble;
     private @Nullable MailStore store;
@@ -29,7 +28,7 @@ final class StorageJobs {
     private @Nullable Runnable whenIdle;
     private boolean isStopped;
 
-    StorageJobs(RouterLoop loop, Executor threads, Consumer<StorageFailure> onTrouble) {
+    StorageJobs(MailLoop loop, Executor threads, Consumer<StorageFailure> onTrouble) {
         this.loop = loop;
         this.threads = threads;
         this.onTrouble = onTrouble;
@@ -51,7 +50,7 @@ final class StorageJobs {
 
     /** One of the two callbacks follows, on the router's thread. A device that sleeps does the job in a call. */
     <T> void run(Job<T> job, Consumer<T> onDone, Consumer<StorageFailure> onFailure) {
-        if (isStopped || loop.router().sleep().isOnline()) runNow(job, onDone, onFailure);
+        if (isStopped || loop.sleep().isOnline()) runNow(job, onDone, onFailure);
         else awaitingCall.add(() -> runNow(job, onDone, onFailure));
     }
 

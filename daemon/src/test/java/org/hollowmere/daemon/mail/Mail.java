@@ -44,7 +44,7 @@ final class Mail {
                 .submit(() -> {
                     try {
                         var opened = new Mailbox(
-                                daemon.loop(),
+                                new MailLoop.OfRouter(daemon.loop()),
                                 Worker.sideBySide("mail", daemon.loop()),
                                 plan,
                                 new Budget(16 * QUOTA),

@@ -303,7 +303,7 @@ class MailboxesTest {
 
         daemon.loop().execute(() -> {
             try {
-                new Mailbox(daemon.loop(), Runnable::run, plan, new Budget(QUOTA), (_, _) -> {})
+                new Mailbox(new MailLoop.OfRouter(daemon.loop()), Runnable::run, plan, new Budget(QUOTA), (_, _) -> {})
                         .onMessage(
                                 Mail.streamFromAPeer(answers),
                                 0,

@@ -1,201 +1,314 @@
 package org.hollowmere.lab.drops;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.ArrayDeque;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.stream.wire.Ack;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.daemon.mail.Mailbox;
+import org.hollowmere.daemon.mail.MailboxCursor;
+import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.Reader;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StoredMessage;
-import org.hollowmere.daemon.mail.hosts.HostedStorage;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
-import org.hollowmere.lab.newsroom.machine.SimProcess;
-import org.hollowmere.store.platform.Futures;
-import org.hollowmere.store.platform.Signal;
+import org.hollowmere.node.Budget;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a hosted mailbox. It makes the calls that {@code Mailbox} and its cursor make of the store, one at a time. */
+/**
+ * A machine with the real {@link Mailboxes}, which it uses as the application socket and the streaming layer do. It tells the
+ * {@link MailModel} whatever its reader and its senders hear.
+ */
 final class MailRouter {
-    private static final class Reader {
-        final MailModel.Connection connection;
-        final MailStore.Pass pass;
-        final long shownBefore;
-        final Queue<MailStore.Shown> fetched = new ArrayDeque<>();
-        final Map<String, Long> acknowledged = new HashMap<>();
-        final Set<String> endedLabels = new HashSet<>();
+    private static final String NAME = "box";
 
-        Reader(MailModel.Connection connection, MailStore.Pass pass, long shownBefore) {
-            this.connection = connection;
-            this.pass = pass;
-            this.shownBefore = shownBefore;
+    private final class Application implements Reader {
+        final Mailbox mailbox;
+        final MailModel.Connection connection = model.connect(machine.name());
+        final Map<Stream, String> labels = new HashMap<>();
+        final Set<String> endedLabels = new HashSet<>();
+        final MailboxCursor cursor;
+        boolean isOpen;
+        long credit;
+        int unansweredAcks;
+
+        Application(Mailbox mailbox) {
+            this.mailbox = mailbox;
+            cursor = mailbox.attach(this);
+            mailbox.findReadersLabels(1000, found -> {
+                endedLabels.addAll(found);
+                isOpen = true;
+                cursor.proceed();
+            });
+        }
+
+        @Override
+        public boolean wantsMessages() {
+            return isOpen && credit > 0;
+        }
+
+        @Override
+        public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
+            if (credit == 0) return false;
+            credit--;
+            connection.onShown(stored, again);
+            return true;
+        }
+
+        @Override
+        public void onStopped(StorageFailure why) {
+            log("stops its reader: " + why.kind());
+            detach();
+        }
+
+        @Override
+        public @Nullable Object labelOf(Stream stream) {
+            return labels.get(stream);
+        }
+
+        @Override
+        public void onReady() {}
+
+        @Override
+        public void onPublished(long version) {}
+
+        @Override
+        public void onDelivered(Stream stream, long seq) {}
+
+        @Override
+        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {}
+
+        @Override
+        public void onRoom(Stream stream) {}
+
+        @Override
+        public void onClosed(Stream stream, Reason reason) {}
+    }
+
+    /** A stream to the mailbox's address. It ends with the run that it has reached. */
+    final class Inflow {
+        private final List<MailModel.Copy> sent = new ArrayList<>();
+        private final Destination.@Nullable Listener mailbox = loop.listener;
+        private final Stream stream;
+        private boolean isAborted;
+
+        Inflow(Address from, boolean isAnswer) {
+            stream = SimLoop.stub(
+                    Stream.class, Map.of("peer", _ -> from, "ack", this::onReceipt, "abort", this::onAbort));
+            Application reader = application;
+            if (!isAnswer || reader == null || !reader.isOpen) return;
+            // The reader counts from 1, as every copy of its program does.
+            int label = 1;
+            while (!reader.endedLabels.add(String.valueOf(label))) label++;
+            reader.labels.put(stream, String.valueOf(label));
+            reader.connection.onAsked(String.valueOf(label), sent);
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        boolean isOpen() {
+            return !isAborted && mailbox != null && mailbox == loop.listener;
+        }
+
+        void send(MailModel.Copy copy, int size) {
+            long seq = sent.size();
+            long deadline = loop.now() + 45_000;
+            sent.add(copy);
+            log("gets " + copy.text + " as " + seq + " after " + sent.getFirst().text);
+            var message = new Message(Arrays.copyOf(Bytes.ascii(copy.text), size), Bytes.ascii(copy.mail.key));
+            loop.execute(() -> {
+                if (isOpen()) Objects.requireNonNull(mailbox).onMessage(stream, seq, message, deadline);
+            });
+        }
+
+        private boolean onReceipt(Object[] arguments) {
+            if (!isAborted) model.onStored(sent.get(Math.toIntExact((Long) arguments[0])), Long.MAX_VALUE);
+            return true;
+        }
+
+        private boolean onAbort(Object[] arguments) {
+            log("aborts after " + sent.getFirst().text + ": " + arguments[0]);
+            isAborted = true;
+            return true;
         }
     }
 
     final SimMachine machine;
-    boolean hasEnded;
 
     private final World world;
     private final MailModel model;
-    private final Queue<World.Work> jobs = new ArrayDeque<>();
-    private final Signal due = new Signal();
+    private final DataDirectory directory;
+    private SimLoop loop;
+    private Mailboxes mailboxes;
+    private @Nullable Application application;
+    private boolean isBusy;
 
-    @SuppressWarnings("NullAway.Init") // Its process makes it, so that it has that one's randomness.
-    private MailStore store;
-
-    private @Nullable Reader reader;
-    private long shownUpTo;
-
-    MailRouter(World world, MailModel model, Seed keys, Token token) {
+    MailRouter(World world, MailModel model, Seed keys) throws Exception {
         this.world = world;
         this.model = model;
         machine = world.newMachine();
-        SimProcess process = machine.launch();
-        World.spawn(process, () -> {
-            store = new MailStore(
-                    new HostedStorage(world.join(process), () -> {}, keys, token, new AtomicLong(1 << 20), _ -> {}));
-            while (true) work();
-        });
-        later(() -> store.warmUp());
+        directory = new DataDirectory(machine.disk().folder());
+        directory.adoptDestinationKeys(NAME, keys);
+        loop = new SimLoop(world, machine.launch());
+        mailboxes = restore(loop);
     }
 
-    void later(World.Work job) {
-        jobs.add(job);
-        due.raise();
+    void restart() {
+        log("is killed");
+        machine.kill();
+        application = null;
+        isBusy = false;
+        loop = new SimLoop(world, machine.launch());
+        mailboxes = restore(loop);
     }
 
-    void await(World.Work job) throws IOException {
-        later(job);
-        world.await("a router's work", this::isIdle);
+    /** Whether some of its mail is on its own disk. */
+    boolean hasFile() throws Problem {
+        return Files.exists(directory.mailFile(NAME));
     }
 
+    boolean hasReader() {
+        return application != null && application.isOpen;
+    }
+
+    /** Whether each of its application's requests has been answered. */
     boolean isIdle() {
-        return jobs.isEmpty() || !machine.isRunning();
+        return !isBusy && (application == null || (application.isOpen && application.unansweredAcks == 0));
     }
 
-    MailModel.Connection open() throws StorageFailure {
-        leave();
-        model.log(machine.name() + " opens");
-        store.listAgain();
-        var next = new Reader(model.new Connection(), store.newPass(), shownUpTo);
-        store.setDropOpen(true);
-        next.endedLabels.addAll(store.readersLabels(1000));
-        reader = next;
-        return next.connection;
+    MailModel.Connection connection() {
+        return Objects.requireNonNull(application).connection;
     }
 
-    MailModel.Connection openAndReadAll() throws StorageFailure {
-        MailModel.Connection connection = open();
-        read(Integer.MAX_VALUE);
-        return connection;
+    void open(Placement where) {
+        request(
+                "opens " + where.getClass().getSimpleName(),
+                () -> mailboxes.open(
+                        NAME,
+                        where,
+                        mailbox -> {
+                            isBusy = false;
+                            application = new Application(mailbox);
+                        },
+                        this::onRefused));
+    }
+
+    /** Waits until a new reader has been shown all that there is. */
+    MailModel.Connection readAll(Token token) throws IOException {
+        open(new Placement.Hosts(token));
+        world.await("an open", this::isIdle);
+        model.check(hasReader(), "not opened", machine.name());
+        grant(Integer.MAX_VALUE);
+        for (int shown = -1; shown < connection().shown.size(); world.sleep(40))
+            shown = connection().shown.size();
+        return connection();
     }
 
     void leave() {
-        if (reader != null) reader.pass.end();
-        reader = null;
-        store.onReaderGone();
+        request("leaves", () -> isBusy = false);
     }
 
-    void read(int credit) throws StorageFailure {
-        Reader it = reader;
-        if (it == null) return;
-        it.pass.poll();
-        for (int left = credit; left > 0; left--) {
-            if (it.fetched.isEmpty() && world.random.nextBoolean()) it.fetched.addAll(it.pass.readDrop());
-            if (it.fetched.isEmpty()) it.fetched.addAll(it.pass.read());
-            if (it.fetched.isEmpty()) it.fetched.addAll(it.pass.readDrop());
-            if (it.fetched.isEmpty()) break;
-            show(it, it.fetched.remove());
-        }
-        if (store.hasSpentParcels()) store.remove(Map.of(), shownUpTo, world.now());
-        store.pinShown();
-        if (store.hasOpenLogs()) store.closeOtherLogs();
+    void delete() {
+        request("deletes", () -> {
+            MailModel.Deletion deletion = model.new Deletion(loop::isAlive);
+            mailboxes.delete(
+                    NAME,
+                    () -> {
+                        isBusy = false;
+                        deletion.onEnded(true);
+                    },
+                    failure -> {
+                        onRefused(failure);
+                        deletion.onEnded(!(failure instanceof Mailboxes.NotEmpty));
+                    });
+        });
     }
 
-    /** A reader's own label means something only on the connection that was shown it. */
-    void ack(MailModel.Showing upTo) throws StorageFailure {
-        Reader it = reader;
-        if (it == null || (upTo.connection() != it.connection && !upTo.stream().startsWith("in-"))) return;
-        it.acknowledged.merge(upTo.stream(), upTo.seq(), Math::max);
-        model.log(machine.name() + " acknowledges " + upTo.stream() + "/" + upTo.seq());
-        model.onAckSent(upTo);
-        model.onAckSent(new MailModel.Showing(it.connection, upTo.stream(), upTo.seq(), upTo.mail()));
-        store.remove(Map.of(upTo.stream(), upTo.seq()), shownUpTo, world.now());
-        model.onAckAnswered(upTo, it.connection);
-        store.sweep(world.now());
+    void grant(int messages) {
+        withReader(reader -> {
+            reader.credit += messages;
+            reader.cursor.proceed();
+        });
     }
 
-    /** The reader counts from 1, as every copy of its program does. Without one, the stream keeps that label of the router's. */
-    String labelForAnswers(Set<String> texts, String otherwise) {
-        Reader it = reader;
-        if (it == null) return otherwise;
-        int label = 1;
-        while (!it.endedLabels.add(String.valueOf(label))) label++;
-        it.connection.answers.put(String.valueOf(label), texts);
-        return String.valueOf(label);
-    }
-
-    /** Whether all were stored. */
-    boolean store(List<MailStore.Arrival> batch) throws StorageFailure {
-        store.retractUnconfirmed();
-        List<MailStore.Verdict> verdicts = store.store(batch, world::now, _ -> {});
-        model.log(machine.name() + " stores " + textOf(batch.getFirst().stored()) + " " + verdicts);
-        for (int i = 0; i < batch.size(); i++) {
-            if (verdicts.get(i) == MailStore.Verdict.SAFE)
-                model.onStored(textOf(batch.get(i).stored()));
-        }
-        store.retractUnconfirmed();
-        return verdicts.stream().allMatch(MailStore.Verdict.SAFE::equals);
+    void ack(MailModel.Showing upTo) {
+        withReader(reader -> {
+            // No program means an earlier stream by a label that it has since used again.
+            if (!upTo.connection().equals(reader.connection) && reader.labels.containsValue(upTo.stream())) return;
+            MailModel.Ack ack = model.new Ack(upTo, reader.connection);
+            reader.unansweredAcks++;
+            var _ = reader.cursor.ack(upTo.stream(), upTo.seq(), failure -> {
+                reader.unansweredAcks--;
+                ack.onAnswered(failure);
+            });
+        });
     }
 
     void noticeTwin() {
-        store.lookAgain();
+        SimLoop run = loop;
+        run.execute(() -> {
+            if (run.listener != null) run.listener.onDuplicate();
+        });
     }
 
-    /** If it is empty, its run ends. */
-    void delete() throws StorageFailure {
-        leave();
-        if (!store.isEmpty()) return;
-        try {
-            store.setDropOpen(false);
-            if (!store.isEmpty()) return;
-            model.onDeleting();
-            store.eraseLeftovers(world.now());
-        } finally {
-            model.onDeleting();
-            hasEnded = true;
-        }
+    private Mailboxes restore(SimLoop run) {
+        var restored = new Mailboxes(run, run.newWorker(), run.newWorker(), directory, 1 << 20, new Budget(64 << 20));
+        run.execute(() -> {
+            try {
+                restored.restore();
+            } catch (Problem e) {
+                throw new IllegalStateException(e);
+            }
+        });
+        return restored;
     }
 
-    private void show(Reader to, MailStore.Shown next) {
-        StoredMessage message = next.message();
-        boolean again = next.mayBeKnown() || next.number() <= to.shownBefore;
-        if (again && message.seq() <= to.acknowledged.getOrDefault(message.stream(), -1L)) return;
-        to.connection.onShown(message, textOf(message), again);
-        to.pass.onShown(message);
-        shownUpTo = Math.max(shownUpTo, next.number());
+    private void request(String what, Runnable action) {
+        if (isBusy) return;
+        isBusy = true;
+        loop.execute(() -> {
+            log(what);
+            detach();
+            action.run();
+        });
     }
 
-    private void work() throws Exception {
-        if (jobs.isEmpty()) Futures.await(due, Duration.ofHours(1));
-        if (jobs.isEmpty()) return;
-        try {
-            if (!hasEnded) jobs.element().run();
-        } catch (StorageFailure e) {
-            model.log(machine.name() + " fails: " + e.kind());
-        }
-        jobs.remove();
+    private void withReader(Consumer<Application> action) {
+        loop.execute(() -> {
+            if (application != null && application.isOpen) action.accept(application);
+        });
     }
 
-    private static String textOf(StoredMessage message) {
-        return new String(message.data(), StandardCharsets.US_ASCII).trim();
+    private void detach() {
+        if (application != null) application.mailbox.detach();
+        application = null;
+    }
+
+    private void onRefused(Exception failure) {
+        if (failure instanceof RuntimeException bug) throw bug;
+        isBusy = false;
+        log("fails: " + failure);
+    }
+
+    private void log(String event) {
+        model.log(machine.name() + " " + event);
     }
 }

@@ -42,6 +42,7 @@ final class Sender implements Reactor, Outbox.Listener {
         long acceptedAt = -1;
         long endedAt;
         long until;
+        Runnable onStored = () -> {};
         /** "stored", "refused", or an outcome and a reason. Empty while it has none. */
         String outcome = "";
 
@@ -179,7 +180,9 @@ final class Sender implements Reactor, Outbox.Listener {
 
     @Override
     public void onDelivered(Stream stream, long seq) {
-        end(stream, seq, "stored").until = ((DropStream) stream).storedUntil();
+        Sent it = end(stream, seq, "stored");
+        it.until = ((DropStream) stream).storedUntil();
+        it.onStored.run();
     }
 
     @Override

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class World {
     static {
         System.setProperty("org.slf4j.simpleLogger.log.store", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.mail", "off");
     }
 
     @FunctionalInterface
@@ -176,7 +177,11 @@ final class World {
     }
 
     Token token(long quotaBytes) {
-        return Token.issue(root, seatings(), "tenant", quotaBytes);
+        return token("tenant", quotaBytes);
+    }
+
+    Token token(String tenant, long quotaBytes) {
+        return Token.issue(root, seatings(), tenant, quotaBytes);
     }
 
     void replace(int seat) {

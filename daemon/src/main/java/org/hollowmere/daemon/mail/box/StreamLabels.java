@@ -1,8 +1,8 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.util.HexFormat;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import org.hollowmere.store.platform.Platform;
 
 /**
  * The labels that the router gives to streams that peers open. They are random, so that they collide with neither an
@@ -18,7 +18,7 @@ public final class StreamLabels {
     private StreamLabels() {}
 
     public static String next() {
-        return of(ThreadLocalRandom.current().nextLong());
+        return of(Platform.current().random().nextLong());
     }
 
     public static String of(long number) {

@@ -1,0 +1,227 @@
+package org.hollowmere.lab.drops;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.hosts.Revocation;
+import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.lab.drops.MailModel.Mail;
+import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.store.wire.Suite;
+
+/**
+ * One mailbox at up to three routers. It may begin with one copy, and move. It has mail by address and by drop, resends, little
+ * credit, acks at any router, labels that collide, deleting, a full or revoked token, full disks, expiry, and faults at routers and hosts.
+ */
+final class DrawnMailStory {
+    private static final int STEPS = 150;
+    private static final long KEY_MILLIS = Duration.ofDays(7).toMillis();
+
+    private final World world;
+    private final RandomGenerator random;
+    private final MailModel model;
+    private final Seed keys;
+    private final DropAddress drop;
+    private final Sender sender;
+    private final boolean hasHostFaults;
+    private final boolean hasFullDisks;
+    private final boolean takesWeeks;
+    private final List<MailRouter> routers = new ArrayList<>();
+    private final List<MailRouter.Inflow> inflows = new ArrayList<>();
+    private final List<Mail> keyed = new ArrayList<>();
+    private final List<Runnable> cures = new ArrayList<>();
+    private final Map<World.Host, SimDisk.Image> oldDisks = new HashMap<>();
+    private Token token;
+    private boolean isRevoked;
+    private int names;
+
+    DrawnMailStory(World world) throws Exception {
+        this.world = world;
+        random = world.random;
+        model = new MailModel(world);
+        token = world.token(oneIn(4) ? 1 << 18 : 1 << 30);
+        var founder = new Owner(world, token);
+        drop = founder.goAway();
+        keys = founder.keys;
+        sender = new Sender(world);
+        hasHostFaults = oneIn(2);
+        hasFullDisks = oneIn(4);
+        takesWeeks = oneIn(4);
+        for (int count = random.nextInt(1, 4); count > 0; count--) routers.add(new MailRouter(world, model, keys));
+        routers.getFirst().open(oneIn(3) ? Placement.ONE_COPY : new Placement.Hosts(token));
+        world.await("the mailbox", routers.getFirst()::isIdle);
+    }
+
+    /** Returns how many messages were shown. */
+    int tell() throws Exception {
+        for (int step = 0; step < STEPS; step++) {
+            step(step);
+            world.sleep(oneIn(40) ? random.nextInt(70) : 3 * random.nextDouble());
+        }
+        heal();
+        world.awaitAllServing();
+        sender.awaitOutcomes();
+        for (MailRouter router : routers) {
+            world.await("a router's work", router::isIdle);
+            router.leave();
+        }
+        world.sleep(70);
+        if (routers.getFirst().hasFile() || isRevoked) token = world.token("another", 1 << 30);
+        MailRouter last = routers.getFirst().hasFile() ? routers.getFirst() : pick(routers);
+        empty(last.hasFile() || oneIn(2) ? last : new MailRouter(world, model, keys));
+        return model.connections.stream().mapToInt(it -> it.shown.size()).sum();
+    }
+
+    private void step(int step) throws Exception {
+        // Until its file has moved, any other router would have another mailbox.
+        int index = routers.getFirst().hasFile() ? 0 : random.nextInt(routers.size());
+        MailRouter router = routers.get(index);
+        if (oneIn(6)) fault(router);
+        if (oneIn(30)) router.restart();
+        switch (random.nextInt(router.hasReader() ? 0 : -4, 16)) {
+            case 0, 1, 2 -> sendByAddress(router);
+            case 3, 4 -> {
+                for (int count = random.nextInt(1, 4); count > 0; count--) sendByDrop("drop" + step / 20, drawMail());
+            }
+            case 5, 6, 7 -> router.grant(oneIn(2) ? 1000 : random.nextInt(1, 4));
+            case 8, 9, 10, 11 -> acknowledgeSome(router);
+            case 12 -> {
+                if (oneIn(2)) router.leave();
+                else router.noticeTwin();
+            }
+            case 13 -> rareStep(index);
+            default -> {
+                if (router.isIdle() || oneIn(3))
+                    router.open(router.hasFile() && !oneIn(5) ? Placement.AS_BEFORE : new Placement.Hosts(token));
+            }
+        }
+    }
+
+    private void rareStep(int index) throws Exception {
+        MailRouter router = routers.get(index);
+        if (takesWeeks && oneIn(2)) {
+            world.scheduler.skip(Duration.ofHours(pick(List.of(2, 3 * 24, 6 * 24, 27 * 24))));
+        } else if (oneIn(4)) {
+            router.grant(1000);
+            world.sleep(10);
+            if (router.hasReader()) router.connection().shown.forEach(router::ack);
+            if (oneIn(2)) router.delete();
+        } else if (oneIn(4) && !router.hasFile()) {
+            router.restart();
+            router.machine.kill();
+            routers.set(index, new MailRouter(world, model, keys));
+        } else if (oneIn(30)) {
+            model.log("revoking");
+            isRevoked = true;
+            Revocation.publish(world.root, "tenant", world.client(), Duration.ofSeconds(30));
+        }
+    }
+
+    private void acknowledgeSome(MailRouter router) {
+        List<MailModel.Connection> readers =
+                model.connections.stream().filter(it -> !it.shown.isEmpty()).toList();
+        if (readers.isEmpty()) return;
+        List<MailModel.Showing> shown = pick(latest(readers)).shown;
+        for (int count = random.nextInt(1, 4); count > 0; count--) router.ack(pick(shown));
+    }
+
+    private void sendByAddress(MailRouter router) {
+        inflows.removeIf(it -> !it.isOpen());
+        if (inflows.isEmpty() || !oneIn(3))
+            inflows.add(router.new Inflow(sender.keys.address(Suite.crypto()), oneIn(2)));
+        MailRouter.Inflow inflow = pick(latest(inflows));
+        for (int count = random.nextInt(1, 5); count > 0 && inflow.isOpen(); count--)
+            inflow.send(model.onSent("m" + ++names, drawMail()), oneIn(8) ? 50_000 : 20);
+    }
+
+    private Sender.Sent sendByDrop(String label, Mail mail) throws Exception {
+        Sender.Sent sent = sender.send(label, drop, 0, mail.key);
+        MailModel.Copy copy = model.onSent(sent.text, mail);
+        sent.onStored = () -> model.onStored(copy, sent.until);
+        return sent;
+    }
+
+    private Mail drawMail() {
+        if (oneIn(3)) return new Mail("", world.now());
+        keyed.removeIf(it -> world.now() - it.firstSentAt > KEY_MILLIS);
+        if (!keyed.isEmpty() && oneIn(2)) return pick(oneIn(2) ? keyed : latest(keyed));
+        keyed.add(new Mail("key" + ++names, world.now()));
+        return keyed.getLast();
+    }
+
+    private void fault(MailRouter router) throws IOException {
+        World.Host host = pick(world.hosts);
+        int fault = random.nextInt(hasHostFaults ? 0 : 5, 12);
+        model.log("fault " + fault + " at " + host.machine.name() + " or " + router.machine.name());
+        switch (fault) {
+            case 0 -> {
+                host.machine.kill();
+                host.machine.disk().losePower();
+                oldDisks.put(host, host.machine.disk().image());
+            }
+            case 1 -> host.machine.setPaused(true);
+            case 2, 3 -> {
+                int mask = random.nextInt();
+                cures.add(world.cut(host.machine, other -> (mask >> other.name().hashCode() & 1) == 0));
+            }
+            case 4 -> {
+                // Two disks at once would be a double fault.
+                if (!world.hosts.stream().allMatch(World.Host::serves)) return;
+                host.machine.kill();
+                host.machine.disk().restore(oldDisks.getOrDefault(host, SimDisk.Image.EMPTY));
+            }
+            case 5 -> router.machine.setPaused(true);
+            case 6 -> {
+                if (!hasFullDisks) return;
+                long free = pick(List.of(0L, 9L << 20, 11L << 20));
+                for (World.Host each : world.hosts)
+                    if (!oneIn(4)) each.machine.disk().setFreeSpace(free);
+                model.log("free: " + free);
+            }
+            default -> heal();
+        }
+    }
+
+    private void heal() {
+        cures.forEach(Runnable::run);
+        cures.clear();
+        routers.forEach(it -> it.machine.setPaused(false));
+        for (World.Host host : world.hosts) {
+            host.machine.disk().setFreeSpace(SimDisk.PLENTY);
+            host.machine.setPaused(false);
+            host.start();
+        }
+    }
+
+    /** All that is owed is shown, and can be acknowledged. Then nothing is left, and the drop takes mail. */
+    private void empty(MailRouter router) throws Exception {
+        MailModel.Connection connection = router.readAll(token);
+        connection.checkHasSeenAll();
+        connection.shown.forEach(router::ack);
+        world.sleep(1);
+        world.await("the acks", router::isIdle);
+        model.check(router.readAll(token).shown.isEmpty(), "not emptied", router.machine.name());
+        Sender.Sent last = sendByDrop("last", new Mail("", world.now()));
+        sender.awaitOutcomes();
+        model.check(last.outcome.equals("stored"), "the drop is shut", last.outcome);
+    }
+
+    private boolean oneIn(int times) {
+        return random.nextInt(times) == 0;
+    }
+
+    private <T> T pick(List<T> all) {
+        return all.get(random.nextInt(all.size()));
+    }
+
+    private static <T> List<T> latest(List<T> all) {
+        return all.subList(Math.max(0, all.size() - 3), all.size());
+    }
+}
