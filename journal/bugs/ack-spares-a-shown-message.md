@@ -11,4 +11,4 @@ A drop's keyed message was shown, and then resent by address. After a restart th
 
 **Fix.** A keyed message that has no ack after a quarter of a second is pinned, beside the reading. That is one more short write for a reader that is slower, and tells hosts when it reads. A revoked token's pins may take only half of its slack, so that acks still fit.
 
-A kill before that write, or two readers at once, [can still bring this about](passed-over-copy-comes-again.md).
+A kill before that write, or two readers at once, [could still bring this about](passed-over-copy-comes-again.md), so a message is now pinned before it is shown.

@@ -1,13 +1,21 @@
 # One hostile host can have a `stored` message made void
 
     Findings: K35
-    Status: open
+    Status: fixed
     Test: MailSearchTest.aHostThatSignsForAMessageAndDeniesItCannotHaveItMadeVoid
     Found by: a model reading the code, at bac96f4a
 
-A host signs for a parcel and then denies it. The other signer is cut off before the third has copied it, and a new run [closes the log](../decisions/closing-a-writers-log.md). The parcel is made void when the honest signer returns. The test shows that in virtual time. No cure has been built.
+A host signs for a parcel and then denies it. The other signer is cut off before the third has copied it, and a new run [closes the log](../decisions/closing-a-writers-log.md). The parcel is made void when the honest signer returns. The test shows that in virtual time. 
 
-| option | its price |
+| option that lost | its price |
 | --- | --- |
 | Make void only what all three hosts were heard to lack | With no liar at all, a failed message can appear long after its 60 s, as three tests of `HostedMailTest` forbid |
-| Unless all three have signed, write the parcel again as *kept* before the receipt | It rules out both. Every receipt waits for the slowest host, or for a second round trip. A late second write needs a void that outranks *kept*. It must be judged under the plan `surge` |
+| Unless all three have signed, write the parcel again as *kept* before the receipt | It rules out both. Every receipt waits for the slowest host, or for a second round trip. A late second write needs a void that outranks *kept*. A long message would cross a thin line twice |
+
+**Fix.** Both the loss and the late showing are ruled out. A receipt follows three signatures, or else a second, short write: the writer's *signed list*, which outranks a closing. A parcel that a closing excludes is only hidden, until all three hosts have said that they have no list with it.
+`verify/models/closing-liar.pml` holds, and fails without either half. Floors had the same fault after two days, and now need all three hosts too.
+
+**Cost.** A receipt waits for the third host for up to half a round trip. While a host is down or slow, or the way is congested, it takes a second round trip. [The figures](../decisions/what-an-ack-names.md#what-it-costs) are with those for pins. Tombstones are not compacted while a host is down.
+
+**What a liar can still do,** by reading. While the honest signer is silent it can withhold a parcel, or the record that a copy is detached. A reader may then go past the gap. If it sends an ack from beyond the gap on a later connection, that names the message too.
+To prevent that, such an ack would have to wait for all three hosts. Parcels of bac96f4a have no signed list.

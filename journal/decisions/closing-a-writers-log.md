@@ -26,10 +26,10 @@ It follows BookKeeper's recovery of a ledger, with deadlines in place of fencing
 | --- | --- |
 | A wrong clock | Hosts refuse a closing that is ahead of their own clocks, and refuse mail that a closing of theirs would exclude. If the whole network's time goes back, mail is refused until it has caught up |
 | A double fault, and a disk that comes back | A closing does not judge what was due before the group's last break |
-| A host that signs for a parcel and then denies it | **Remains.** If the third host never got the parcel, and the other signer is silent when a new run lists, the parcel is void for good. Before, it came back with that signer |
+| A host that signs for a parcel and then denies it | **[Since fixed](../bugs/liar-voids-stored-mail.md).** If the third host never got the parcel, and the other signer is silent when a new run lists, the parcel is void for good. Before, it came back with that signer |
 
 The last needs a liar, and an honest host that is cut off before the third has copied from it, which takes about a second. No design that gives its receipt after one write to two hosts avoids it: the honest hosts' disks are the same as when a killed run had reached only one, and promise 1 forbids showing that.
-A receipt that waits for all three hosts, or else for a second write to two, would tell them apart. It costs every message the slowest host's time, and a round trip while one is down. That was not built.
+A receipt that waits for all three hosts, or else for a second write to two, would tell them apart. It costs every message the slowest host's time, and a round trip while one is down. That was built later, and [the pins were replaced](what-an-ack-names.md).
 
 ## Options that lost
 

@@ -45,7 +45,6 @@ These are counted from the code, and not measured.
 
 ## What is left
 
-- [An ack that is repeated after a restart](../bugs/repeated-ack-erases-twins-mail.md), [a hostile host's void](../bugs/liar-voids-stored-mail.md), and [a copy that comes again](../bugs/passed-over-copy-comes-again.md).
-- If hosts refuse a pin, the repeat is hidden all the same. An ack that passes over it at a later run, which has not met the original, then names it, and both go. That is by reading, and is the model's `NO_PIN`.
-- Keys are fetched again only from the last two hours' epochs. Those that another router moves from a file, or writes after a pause of hours, count here from the next start.
-- The search has no moves, full disks or expiry, and stands in for `Mailbox` and `MailboxCursor`, which need a real router's loop.
+- Spared lists, late pins and the model have [been replaced](what-an-ack-names.md), since they left three losses.
+- Keys are fetched again only from the last two hours' epochs. Those that another router moves from a file count here from the next start.
+

@@ -1,51 +1,62 @@
 /*
- * Two stored copies of one keyed message, each with later messages on its stream, and three readers at any routers.
- * The code is daemon.mail.box.Originals and Removal. The hosts are one register here, which is seats.pml's business.
- * A run's knowledge of pins may be old, and it may be killed at any step. Copy 0 may have had no receipt, and be taken back.
+ * Two stored copies of one keyed message, each with later messages on its stream, and three runs that each meet either first.
+ * The code is daemon.mail.box.Election and Removal. Each call reaches two hosts, one at a time. A run that is killed simply stops.
+ * The detached copies only grow, so the hosts are one register for them, which is seats.pml's business.
  *
- * It asserts that the copy which had its receipt stays until a reader has acknowledged a copy that it was shown.
+ * It asserts that an ack of a later message, at any run, names a copy exactly if its reader was shown that copy.
  *
  * Each of these removes one safeguard:
- *   ERASE_REPEATS     a hidden copy is erased once the other is pinned
- *   PASS_OVER         an ack names a hidden copy before its own message
- *   NO_PIN            a run hides a copy without pinning the other
- *   STALE_PINS        an ack from another connection is judged by the pins that were fetched before
+ *   NO_PIN            a run shows a copy before it has pinned it
+ *   OUTBID            it shows it although a host has a higher ballot
+ *   ANY_LISTER        it reads the pins from a host that does not have its ballot
+ *   TRUST_PIN         it shows a copy that another has pinned, without pinning it again
+ *   NO_DETACH         it goes past the other copy without detaching it
  */
-bool stored[2] = true, pinned[2], hasKey, meant;
+#define HIGHER(x, y) ((x) > (y) -> (x) : (y))
 
-active proctype writer() {
-    if :: stored[0] = false :: skip fi
+byte ballot[3];
+/* Twice the ballot of a host's highest pin, and one more if that names copy 1. */
+byte pin[3];
+bool detached[2];
+
+inline pick() {
+    if :: a = 0; b = 1 :: a = 1; b = 2 :: a = 2; b = 0 fi
+}
+
+inline write(host) {
+    pin[host] = HIGHER(pin[host], 2 * (_pid + 1) + shown);
+    outbid = outbid || ballot[host] > _pid + 1;
+    ballot[host] = HIGHER(ballot[host], _pid + 1)
 }
 
 active [3] proctype reader() {
-    bit shown, passed;
-    bool hasRival, isNamed;
-    if :: shown = 0 :: shown = 1 fi;
-    if :: passed = 0 :: passed = 1 fi;
-    hasRival = pinned[1 - passed];
-end1: stored[shown];
+    byte a, b, best;
+    bit shown;
+    bool outbid;
+    atomic { pick(); ballot[a] = HIGHER(ballot[a], _pid + 1) };
+    ballot[b] = HIGHER(ballot[b], _pid + 1);
+#ifdef ANY_LISTER
+    atomic { pick() };
+#endif
+    best = pin[a];
+    atomic {
+        best = HIGHER(best, pin[b]);
+        if :: best > 0 -> shown = best % 2 :: best == 0 -> shown = 0 :: best == 0 -> shown = 1 fi;
+#ifdef TRUST_PIN
+        if :: best > 0 -> goto chosen :: else fi;
+#endif
+        best = 0; a = 0; b = 0
+    };
 #ifndef NO_PIN
-    pinned[shown] = true;
+    atomic { pick(); write(a); a = 0 };
+    atomic { write(b); b = 0 };
 #endif
-#ifdef ERASE_REPEATS
-    stored[1 - shown] = false;
+#ifndef OUTBID
+end: !outbid;
 #endif
-    /* It acknowledges a message behind one of the copies, here or at another run. */
-    meant = meant || passed == shown;
-#ifndef STALE_PINS
-    hasRival = pinned[1 - passed];
+chosen:
+#ifndef NO_DETACH
+    detached[1 - shown] = true;
 #endif
-    if :: isNamed = passed == shown :: isNamed = !hasRival fi;
-#ifdef PASS_OVER
-    isNamed = true;
-#endif
-    hasKey = hasKey || isNamed
-}
-
-active [2] proctype eraser() {
-end: atomic { hasKey -> stored[_pid % 2] = false }
-}
-
-active proctype judge() {
-    assert(stored[1] || meant)
+    assert(!detached[shown] && detached[1 - shown])
 }

@@ -39,13 +39,17 @@ class Group:
 
     async def found(self) -> None:
         await self._operate("found", "--wait-minutes", 0, online=True)
-        await self._operate("token", "all", "--quota-mib", 2000)
+        await self.issue("all", 2000)
         self.hosts = [machine("host", "--mail-host", self.folder / f"host-{seat}.key") for seat in (1, 2, 3)]
         for host in self.hosts:
             host.start()
         await self._operate("found", "--wait-minutes", 3, online=True)
 
-    async def _all_serve(self, fault: str) -> None:
+    async def issue(self, name: str, quota_mib: int) -> str:
+        await self._operate("token", name, "--quota-mib", quota_mib)
+        return (self.folder / f"tokens/{name}.token").read_text()
+
+    async def all_serve(self, fault: str) -> None:
         """A group is promised to outlive the loss of one disk at a time, so the next fault waits for this."""
         since = now()
         while any([(await ask(host, "status")).mail_host != "serving" for host in self.hosts]):
@@ -64,7 +68,7 @@ class Group:
         await self._operate("replace", seat + 1, *["--seized"] * dead)
         self.hosts[seat] = machine("host", "--mail-host", (set(self.folder.glob("*.key")) - keys).pop())
         self.hosts[seat].start()
-        await self._all_serve("a new host's start")
+        await self.all_serve("a new host's start")
         since = now()
         while now() < since + RECOVER_S:  # As the guide says: until it shows that all three serve.
             try:
@@ -99,7 +103,7 @@ class Group:
                 await sleep(seconds * fault.startswith("kill"))
                 for victim in victims:
                     victim.start()
-            await self._all_serve(fault)
+            await self.all_serve(fault)
         await sleep(evil.uniform(2, 8))
 
     def search(self, control: RouterProcess) -> None:

@@ -12,6 +12,7 @@ from common.routers import every_router
 from common.settings import args, evil
 from common.tasks import spawn
 from drops.chat import Chatter, introduce
+from drops.expiry import let_a_month_pass
 from drops.hosts import Group
 from drops.people import Person, watch_sleeper
 from router.backbone import start_relays
@@ -56,3 +57,5 @@ async def play() -> None:
     await asyncio.gather(*(chatter.record_history() for chatter in chatters))
     end_load(())
     group.search(chatters[0].router if chatters else stranger.router)
+    if args.expiry:
+        await let_a_month_pass(group)

@@ -29,6 +29,7 @@ SUITE = Suite(
     {
         "short": "--people 2 --largest 20000 --delay 0 --faults old-disk",
         "five-apart": "--people 5 --apart --faults old-disk,kill,replace,wipe,pause,replace-dead,cut,wipe,kill-two",
+        "expiry": "--people 2 --faults kill --expiry",
     },
     [
         ("faults", "", "a plan of your own, with commas; of: " + " ".join(FAULTS)),
@@ -38,6 +39,8 @@ SUITE = Suite(
         ("apart", False, "only one of them is online at a time"),
         ("sleepers", 0, "more of them stay connected to routers that sleep"),
         ("chatters", 0, "people who use chat; the third has a router that sleeps"),
+        # Checks that letters last 30 days and no longer. Off because it moves every clock, and so must come last.
+        ("expiry", False, "a month passes at the end"),
         ("sleep-seconds", 60, ""),
         ("largest", 2**20, "message, in bytes"),
         *OPTIONS,

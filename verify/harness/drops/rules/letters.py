@@ -11,6 +11,7 @@ from router.rules import mailboxes
 
 DAY_S, BACKLOG_S = 86_400, 128
 rule("R24 repeat-unmarked")(mailboxes.repeats_are_marked)
+rule.facts("R79 wrong-expiry")
 
 
 @rule("R79 stored-but-lost")

@@ -99,10 +99,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public void ack(String label, long seq, ApiReply reply) throws Rejection {
-        if (mailbox.isAmbiguous(label)) {
-            throw Rejection.badRequest("Readers at several routers have used that label, so nothing was erased."
-                    + " Their streams are shown under labels of the router's. Acknowledge those.");
-        }
+
         boolean taken = cursor.ack(label, seq, failure -> {
             if (failure == null) reply.ok();
             else reply.reject(Rejection.of(failure));

@@ -7,6 +7,7 @@ import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.config.Role;
+import org.hollowmere.daemon.mail.AmbiguousLabel;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.mail.Placement;
 import org.hollowmere.daemon.mail.box.StorageFailure;
@@ -68,6 +69,7 @@ final class Rejection extends Exception {
             case Refusal refusal -> new Rejection(refusal.code(), refusal.hint());
             case Mailboxes.InUse _ -> taken();
             case Mailboxes.NotEmpty _ -> inUse("The mailbox is not empty. Read and acknowledge its messages first.");
+            case AmbiguousLabel it -> badRequest(String.valueOf(it.getMessage()));
             case Placement.Unsuitable unsuitable -> badRequest(String.valueOf(unsuitable.getMessage()));
             case StorageFailure it
             when it.kind() == Kind.UNAVAILABLE ->

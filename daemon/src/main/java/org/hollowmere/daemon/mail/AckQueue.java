@@ -1,13 +1,14 @@
 package org.hollowmere.daemon.mail;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.daemon.mail.MailboxCursor.Receipt;
+import org.hollowmere.daemon.mail.box.MailStore.AckResult;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.node.Reactor;
@@ -20,20 +21,29 @@ final class AckQueue {
     /** Each request must be answered within 55 s. */
     private static final long LONGEST_WAIT_MILLIS = 52_000;
 
+    /** Told what has become of an ack. With a failure the result is {@link AckResult#NOTHING}. */
+    @FunctionalInterface
+    interface Listener {
+        void onSettled(AckResult result, @Nullable Exception failure);
+    }
+
+    private record Waiter(String stream, Listener listener) {}
+
     private final class Batch {
         final Timer overdue = reactor.timer(() -> answer(new StorageFailure(
                 Kind.LATE, "The acknowledgement has not been stored yet.", "It may still be. Send it again.")));
         final Map<String, Long> acks = new LinkedHashMap<>();
-        final List<Receipt> receipts = new ArrayList<>();
+        final List<Waiter> receipts = new ArrayList<>();
+        final Map<String, AckResult> results = new HashMap<>();
         final List<Runnable> afterwards = new ArrayList<>();
         long shownUpTo;
         boolean isWanted;
 
         void answer(@Nullable Exception failure) {
             overdue.cancel();
-            List<Receipt> told = List.copyOf(receipts);
+            List<Waiter> told = List.copyOf(receipts);
             receipts.clear();
-            told.forEach(receipt -> receipt.onSettled(failure));
+            told.forEach(it -> it.listener.onSettled(results.getOrDefault(it.stream, AckResult.NOTHING), failure));
         }
     }
 
@@ -54,11 +64,11 @@ final class AckQueue {
     }
 
     /** False, and nothing happens, if too many are waiting. */
-    boolean add(String stream, long seq, long shownUpTo, Receipt receipt) {
+    boolean add(String stream, long seq, long shownUpTo, Listener listener) {
         if (Math.max(waiting.receipts.size(), waiting.acks.size()) >= MAX_WAITING) return false;
         if (waiting.receipts.isEmpty()) waiting.overdue.after(LONGEST_WAIT_MILLIS);
         waiting.acks.merge(stream, seq, Math::max);
-        waiting.receipts.add(receipt);
+        waiting.receipts.add(new Waiter(stream, listener));
         waiting.shownUpTo = shownUpTo;
         eraseSpent();
         return true;
@@ -84,11 +94,11 @@ final class AckQueue {
         waiting = new Batch();
         long time = networkTime.getAsLong();
         jobs.run(
-                store -> {
-                    store.remove(batch.acks, batch.shownUpTo, time);
-                    return batch;
+                store -> store.remove(batch.acks, batch.shownUpTo, time),
+                results -> {
+                    batch.results.putAll(results);
+                    settle(batch, null);
                 },
-                _ -> settle(batch, null),
                 failure -> settle(batch, failure));
     }
 

@@ -5,11 +5,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.Placement.Unsuitable;
 import org.hollowmere.daemon.mail.box.Move;
@@ -25,6 +27,7 @@ import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.wire.Suite;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +58,14 @@ final class MailFiles {
 
     boolean exists(String name) throws Problem {
         return directory.isMailbox(name) || isLost(name);
+    }
+
+    /** It outlasts restarts, and no copy of the data directory has the same. */
+    long routerNumber(String name) throws Problem, IOException {
+        Path keys = directory.hostsFile(name).resolveSibling(name + ".key");
+        Map<String, Object> identity = Files.readAttributes(keys, "unix:ino,creationTime");
+        return Bytes.i64(
+                Suite.hash("mail router", Bytes.ascii(identity.get("ino") + " " + identity.get("creationTime"))), 0);
     }
 
     /** It makes nothing but the keys. */

@@ -63,6 +63,10 @@ public final class Mailbox implements Destination.Listener {
     private boolean mayBeStale;
     private boolean hasHadTwin;
     private long readerLeftAt;
+
+    /** By the network's time. No two readers have the same. */
+    private long readerCameAt;
+
     private long renewedAt;
     private long shownUpTo;
     private @Nullable MailboxCursor cursor;
@@ -124,15 +128,11 @@ public final class Mailbox implements Destination.Listener {
         if (mayBeStale && sleep.isOnline()) lookAgain();
         else if (!mayBeStale && store().storage().isRemote()) store().listAgain();
         lastTrouble = unavailable;
+        readerCameAt = Math.max(readerCameAt + 1, loop.clock().now());
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
         cursor.begin();
         if (!sleep.isEnabled()) cursor.follow(loop);
         return cursor;
-    }
-
-    /** As {@link MailStore#isAmbiguous}. */
-    public boolean isAmbiguous(String label) {
-        return store().isAmbiguous(label);
     }
 
     /** For a rival, before it is refused. */
@@ -175,7 +175,7 @@ public final class Mailbox implements Destination.Listener {
     @Override
     public void onMessage(Stream stream, long seq, Message message, long deadline) {
         Object readersLabel = cursor == null ? null : cursor.reader().labelOf(stream);
-        groupCommit.onMessage(stream, readersLabel, seq, message, deadline);
+        groupCommit.onMessage(stream, readersLabel, readerCameAt, seq, message, deadline);
         if (unavailable != null) groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
         if (!slowWrite.isSet()) slowWrite.after(SLOW_WRITE_MILLIS);
         onReady(); // A peer has reached it, so it is ready even if no floodfill has lately confirmed that.

@@ -2,19 +2,21 @@ package org.hollowmere.daemon.mail;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.MailStore.AckResult;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
+import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.daemon.mail.box.StreamMarks;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
-    /** A reader that acknowledges at once needs no pins. */
-    private static final long PIN_AFTER_MILLIS = 250;
 
     /** Told that an acknowledgement is durable, or why it is not. */
     @FunctionalInterface
@@ -54,7 +56,7 @@ public final class MailboxCursor {
     private final Source inDrop;
     private final Timer retry;
     private final Timer closeAgain;
-    private final Timer pin;
+
     private final StorageJobs jobs;
     private final MailStore.Pass pass;
     private final AckQueue acks;
@@ -62,13 +64,15 @@ public final class MailboxCursor {
     private final Deque<Shown> fetched = new ArrayDeque<>();
     /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
     private final StreamMarks acknowledged = new StreamMarks();
+    /** How many acks are on their way for each label of the reader's. What they mean is known only when they are done. */
+    private final Map<String, Integer> unsettled = new HashMap<>();
+
     /** Earlier readers may have seen the messages up to this number. */
     private final long shownBefore;
 
     private @Nullable Runnable afterFirstLetters;
     private long shownUpTo;
 
-    private boolean pinning;
     private boolean closing;
     private boolean begun;
     private boolean ended;
@@ -81,7 +85,7 @@ public final class MailboxCursor {
         closeAgain = loop.timers().timer(() -> {
             if (!loop.sleep().isEnabled()) closeOtherLogs();
         });
-        pin = loop.timers().timer(() -> acks.afterPending(this::pinShown));
+
         this.jobs = jobs;
         this.pass = pass;
         direct = new Source(_ -> pass.read());
@@ -102,9 +106,16 @@ public final class MailboxCursor {
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
     public boolean ack(String stream, long seq, Receipt receipt) {
-        if (!acks.add(stream, seq, shownUpTo, receipt)) return false;
-        acknowledged.raise(stream, seq);
-        return true;
+        boolean mustWait = !StreamLabels.isRouters(stream) && !pass.hasShown(stream, seq);
+        boolean isTaken = acks.add(stream, seq, shownUpTo, (result, failure) -> {
+            if (result == AckResult.DONE) acknowledged.raise(stream, seq);
+            if (mustWait) unsettled.computeIfPresent(stream, (_, count) -> count == 1 ? null : count - 1);
+            receipt.onSettled(result == AckResult.AMBIGUOUS ? new AmbiguousLabel() : failure);
+            if (mustWait) proceed();
+        });
+        if (isTaken && mustWait) unsettled.merge(stream, 1, Integer::sum);
+        else if (isTaken) acknowledged.raise(stream, seq);
+        return isTaken;
     }
 
     /** Mail for the drop is pushed, once that has been read. Before, the watch's streams could hold up the one that stores mail. */
@@ -150,7 +161,7 @@ public final class MailboxCursor {
 
     private void onFetched(Source source, Fetched result) {
         source.fetching = false;
-        pinSoon();
+
         if (result.hasSpent) acks.eraseSpent();
         if (ended) return;
         if (source == inDrop && afterFirstLetters != null) {
@@ -171,28 +182,6 @@ public final class MailboxCursor {
         jobs.run(MailStore::closeOtherLogs, this::onClosed, _ -> onClosed(!jobs.isStopped()));
     }
 
-    private void pinSoon() {
-        MailStore store = jobs.store();
-        if (pinning || jobs.isStopped() || store == null || !store.hasShownToPin()) return;
-        pinning = true;
-        pin.after(PIN_AFTER_MILLIS);
-    }
-
-    private void pinShown() {
-        jobs.run(
-                store -> {
-                    store.pinShown();
-                    return store;
-                },
-                _ -> onPinned(),
-                _ -> onPinned());
-    }
-
-    private void onPinned() {
-        pinning = false;
-        pinSoon();
-    }
-
     private void onClosed(boolean mayGoOn) {
         closing = !mayGoOn;
         if (mayGoOn && !ended) closeAgain.after(LogRecovery.EVERY_MILLIS);
@@ -203,6 +192,7 @@ public final class MailboxCursor {
         for (; !fetched.isEmpty(); fetched.remove()) {
             Shown next = fetched.element();
             boolean again = next.mayBeKnown() || next.number() <= shownBefore;
+            if (again && unsettled.containsKey(next.message().stream())) return;
             if (again
                     && acknowledged.reaches(
                             next.message().stream(), next.message().seq())) continue;

@@ -75,7 +75,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
 @Tag("slow")
@@ -220,8 +219,7 @@ class HostedMailTest extends MailStories {
             if (random.nextInt(4) > 0) continue;
             assertThat(texts().equals(unread)).as("at " + seq).isTrue();
             unread.subList(0, random.nextInt(Math.min(4, unread.size()))).clear();
-            store.remove(
-                    Map.of("a", Math.max(0L, seq - unread.size())), seq < unread.size() ? 0 : Long.MAX_VALUE, start);
+            if (seq >= unread.size()) store.remove(Map.of("a", (long) seq - unread.size()), Long.MAX_VALUE, start);
         }
     }
 
@@ -427,7 +425,8 @@ class HostedMailTest extends MailStories {
 
         readAndRemove("a", 19);
         awaitSameRecords();
-        assertThat(group.host(1).status().records()).isLessThan(10);
+        // Eight floors, the closing, a used label, and the unread parcel with its note and maybe its signed list.
+        assertThat(group.host(1).status().records()).isLessThan(14);
 
         group.restore(0, old);
         group.start(0);
@@ -435,7 +434,7 @@ class HostedMailTest extends MailStories {
         awaitSameRecords();
         reopen();
         assertThat(texts()).containsExactly("unread");
-        assertThat(group.host(0).status().records()).isLessThan(10);
+        assertThat(group.host(0).status().records()).isLessThan(14);
     }
 
     @Test
@@ -477,7 +476,6 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    @ExpectedToFail("An ack from another connection does not say which of two copies its reader saw")
     void aCopyThatAnotherRouterHidIsNotShownAfterItsOwnReadersAck() throws Exception {
         try (var twin = new MailStore(open())) {
             assertThat(twin.warmUp()).isTrue();
@@ -538,7 +536,6 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    @ExpectedToFail("Only the run that took an ack remembers which stream its label named")
     void norAfterARestart() throws Exception {
         storeAt(MINUTE, stored(1L, 0, "own"));
         assertThat(texts()).hasSize(1);
@@ -550,6 +547,45 @@ class HostedMailTest extends MailStories {
             reopen();
         }
         assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    void norOneThatWasStoredAfterTheFirstAck() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        readAndRemove("1", 0);
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        reopen();
+
+        assertThat(Mail.read(store)).map(it -> it.message().stream()).allMatch(StreamLabels::isRouters);
+        assertThat(store.remove(Map.of("1", 0L), Long.MAX_VALUE, start)).containsValue(MailStore.AckResult.AMBIGUOUS);
+        assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    void aRouterThatUsesALabelAgainKeepsItAcrossRestarts() throws Exception {
+        for (int round = 0; round < 2; round++) {
+            try (var run = new MailStore(open(), 7)) {
+                run.store(List.of(stored(1L, 0, "answer")), start + MINUTE, _ -> {});
+            }
+            try (var run = new MailStore(open(), 7)) {
+                assertThat(run.remove(Map.of("1", 0L), 0, start)).containsValue(MailStore.AckResult.DONE);
+                assertThat(Mail.texts(run)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void anAckUnderAReadersLabelCountsIfOnlyAnotherRouterHasShownTheMessage() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "read"));
+        try (var twin = new MailStore(open())) {
+            assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
+        }
+
+        store.remove(Map.of("1", 0L), 0, start);
+
+        assertThat(texts()).isEmpty();
     }
 
     @Test
@@ -581,7 +617,9 @@ class HostedMailTest extends MailStories {
         storeAt(MINUTE, stored(1L, 0, "own"), stored(1L, 1, "own too"));
         pass.lookAgain();
         String other = pass.read().getFirst().message().stream();
-        assertThat(pass.read()).map(it -> it.message().label()).containsExactly(1L, 1L);
+        List<MailStore.Shown> own = pass.read();
+        assertThat(own).map(it -> it.message().label()).containsExactly(1L, 1L);
+        own.forEach(it -> pass.onShown(it.message()));
 
         store.remove(Map.of("1", 1L), Long.MAX_VALUE, start);
 
@@ -653,7 +691,10 @@ class HostedMailTest extends MailStories {
         };
 
         assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
-        assertThat(requests).hasOnlyElementsOfType(Request.Put.class).hasSizeLessThanOrEqualTo(3);
+        assertThat(requests)
+                .hasOnlyElementsOfType(Request.Put.class)
+                .as("the parcel, and maybe its signed list")
+                .hasSizeLessThanOrEqualTo(6);
     }
 
     @Test

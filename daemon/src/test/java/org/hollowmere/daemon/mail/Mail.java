@@ -70,6 +70,7 @@ final class Mail {
         var all = new ArrayList<Shown>();
         MailStore.Pass pass = store.newPass();
         for (List<Shown> some = pass.read(); !some.isEmpty(); some = pass.read()) all.addAll(some);
+        all.forEach(shown -> pass.onShown(shown.message()));
         return all;
     }
 

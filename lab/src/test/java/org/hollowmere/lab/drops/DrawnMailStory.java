@@ -22,7 +22,6 @@ import org.hollowmere.store.wire.Suite;
  */
 final class DrawnMailStory {
     private static final int STEPS = 150;
-    private static final long KEY_MILLIS = Duration.ofDays(7).toMillis();
 
     private final World world;
     private final RandomGenerator random;
@@ -88,6 +87,7 @@ final class DrawnMailStory {
         switch (random.nextInt(router.hasReader() ? 0 : -4, 16)) {
             case 0, 1, 2 -> sendByAddress(router);
             case 3, 4 -> {
+                if (takesWeeks && router.hasFile()) return; // A file keeps no key for the sake of a drop.
                 for (int count = random.nextInt(1, 4); count > 0; count--) sendByDrop("drop" + step / 20, drawMail());
             }
             case 5, 6, 7 -> router.grant(oneIn(2) ? 1000 : random.nextInt(1, 4));
@@ -107,6 +107,7 @@ final class DrawnMailStory {
     private void rareStep(int index) throws Exception {
         MailRouter router = routers.get(index);
         if (takesWeeks && oneIn(2)) {
+            model.log("skipping");
             world.scheduler.skip(Duration.ofHours(pick(List.of(2, 3 * 24, 6 * 24, 27 * 24))));
         } else if (oneIn(4)) {
             router.grant(1000);
@@ -150,7 +151,7 @@ final class DrawnMailStory {
 
     private Mail drawMail() {
         if (oneIn(3)) return new Mail("", world.now());
-        keyed.removeIf(it -> world.now() - it.firstSentAt > KEY_MILLIS);
+        keyed.removeIf(it -> world.now() - it.firstSentAt > MailModel.KEY_MILLIS);
         if (!keyed.isEmpty() && oneIn(2)) return pick(oneIn(2) ? keyed : latest(keyed));
         keyed.add(new Mail("key" + ++names, world.now()));
         return keyed.getLast();

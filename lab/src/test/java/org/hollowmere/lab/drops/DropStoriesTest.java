@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +48,7 @@ import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops in virtual time, with real hosts, senders and owners. A round trip takes 0.6 to 1.2 s. */
 @org.junit.jupiter.api.Tag("slow")
@@ -263,15 +265,10 @@ class DropStoriesTest {
             var sender = new Sender(world);
             sender.sendAndWait("s", owner.address(), 0, "key");
             assertThat(owner.readAll()).hasSize(1);
-            owner.store.pinShown();
+
             owner.goAway();
-            var resend = new MailStore.Arrival(
-                    new StoredMessage("again", 0, sender.keys.address(Suite.crypto()), Bytes.ascii("again")),
-                    Bytes.ascii("key"),
-                    new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
-            var next = new MailStore(new HostedStorage(
-                    world.client().network(), () -> {}, owner.keys, world.token(QUOTA), new AtomicLong(), _ -> {}));
-            assertThat(next.store(List.of(resend), world::now, _ -> {})).containsExactly(MailStore.Verdict.SAFE);
+            MailStore next = anotherRun(world, owner);
+            resendByAddress(world, sender, next);
 
             MailStore.Pass pass = next.newPass();
             assertThat(pass.read()).isEmpty();
@@ -375,19 +372,96 @@ class DropStoriesTest {
             sender.sendAndWait("first", drop, 0, "key");
             sender.sendAndWait("again", drop, 0, "key");
             sender.sendAndWait("again", drop);
+            assertThat(owner.readAll()).containsExactly("first/0");
+            world.hasNoRoomForKeys = false;
             assertThat(owner.readAll()).containsExactly("first/0", "again/1");
 
             owner.ack(owner.read.getLast());
             world.sleep(300);
             assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isEqualTo(2);
 
-            world.hasNoRoomForKeys = false;
             owner = owner.onAnotherMachine();
             assertThat(owner.readAll()).containsExactly("first/0");
             owner.ack(owner.read.getFirst());
             world.sleep(30);
             assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isZero();
         });
+    }
+
+    @Test
+    void norAtAnotherRunThatHasNotMetTheOriginal() throws Exception {
+        tell(world -> {
+            world.hasNoRoomForKeys = true;
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("first", owner.address(), 0, "key");
+            sender.sendAndWait("again", owner.address(), 0, "key");
+            sender.sendAndWait("again", owner.address());
+            sender.sendAndWait("other", owner.address());
+            assertThat(owner.readAll()).contains("first/0", "other/0");
+            owner.goAway();
+            world.hasNoRoomForKeys = false;
+
+            MailStore next = anotherRun(world, owner);
+            for (Owner.Read it : owner.read.subList(1, owner.read.size()))
+                next.remove(Map.of(it.message().stream(), it.message().seq()), 0, world.now());
+
+            assertThat(owner.onAnotherMachine().readAll()).contains("first/0");
+        });
+    }
+
+    @Test
+    void anAckOfALetterThatHasExpiredStillNamesItsResend() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("first", owner.address(), 0, "key");
+            world.skipDays(5);
+            sender.sendAndWait("again", owner.address(), 0, "key");
+            assertThat(owner.readAll()).containsExactly("first/0");
+            owner.goAway();
+            world.skipDays(28);
+
+            anotherRun(world, owner).remove(Map.of(owner.read.getFirst().message().stream(), 0L), 0, world.now());
+
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("With no pin, no later run can know which copy was shown")
+    void aMessageThatWasShownAtFullHostsDoesNotComeAgainAsItsResend() throws Exception {
+        tell(world -> {
+            world.hasNoRoomForKeys = true;
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("s", owner.address(), 0, "key");
+            sender.sendAndWait("s", owner.address());
+            owner.readAll();
+            owner.goAway();
+            MailStore next = anotherRun(world, owner);
+            resendByAddress(world, sender, next);
+            MailStore.Pass pass = next.newPass();
+            pass.read();
+            pass.readDrop();
+
+            next.remove(Map.of(owner.read.getLast().message().stream(), 1L), 0, world.now());
+
+            assertThat(next.newPass().read()).isEmpty();
+        });
+    }
+
+    private static MailStore anotherRun(World world, Owner of) {
+        return new MailStore(new HostedStorage(
+                world.client().network(), () -> {}, of.keys, world.token(QUOTA), new AtomicLong(), _ -> {}));
+    }
+
+    private static void resendByAddress(World world, Sender sender, MailStore to) {
+        var resend = new MailStore.Arrival(
+                new StoredMessage("again", 0, sender.keys.address(Suite.crypto()), Bytes.ascii("again")),
+                Bytes.ascii("key"),
+                new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
+        assertThat(to.store(List.of(resend), world::now, _ -> {})).containsExactly(MailStore.Verdict.SAFE);
     }
 
     private void tellOfTwoRunsThatMeetAResend(boolean hasNoRoomForKeys) throws Exception {

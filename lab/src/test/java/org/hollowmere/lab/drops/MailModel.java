@@ -1,6 +1,7 @@
 package org.hollowmere.lab.drops;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,19 +10,19 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StoredMessage;
+import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.jspecify.annotations.Nullable;
 
 /** What docs/application-socket.md says of a mailbox, judged only by what its senders and readers are told. */
 final class MailModel {
+    static final long KEY_MILLIS = Duration.ofDays(7).toMillis();
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** A message with all its resends. */
     static final class Mail {
         final String key;
         final long firstSentAt;
-
-        /** The acks that may have named it. */
-        int acks;
 
         /** Its key was deleted with the mailbox. */
         boolean isForgotten;
@@ -52,7 +53,7 @@ final class MailModel {
     record Showing(Connection connection, String stream, long seq, Copy copy) {}
 
     /** A stream that a reader has opened. */
-    private record Question(Connection asker, String label, long at, List<Copy> answers) {}
+    private record Question(Connection asker, String label, List<Copy> answers) {}
 
     final class Connection {
         final List<Showing> shown = new ArrayList<>();
@@ -60,7 +61,13 @@ final class MailModel {
         private final String router;
         private final long openedAt = ++clock;
 
-        private Connection(String router) {
+        private final long openedAtMillis = world.now();
+
+        /** A file remembers no labels, and nor does a mailbox that has been deleted. */
+        private boolean mayBeForgotten;
+
+        private Connection(String router, boolean hasOneCopy) {
+            mayBeForgotten = hasOneCopy;
             this.router = router;
         }
 
@@ -90,12 +97,20 @@ final class MailModel {
 
         void onAsked(String label, List<Copy> answers) {
             log(this + " asks under " + label);
-            questions.add(new Question(this, label, ++clock, answers));
+            questions.add(new Question(this, label, answers));
+        }
+
+        /** No program means another connection's stream by a label of its own that it is using here. */
+        boolean canMean(Showing other) {
+            if (equals(other.connection) || StreamLabels.isRouters(other.stream)) return true;
+            return questions.stream().noneMatch(it -> it.asker.equals(this) && it.label.equals(other.stream))
+                    && (openedAt > other.connection.openedAt
+                            || shown.stream().noneMatch(it -> it.stream.equals(other.stream)));
         }
 
         void checkHasSeenAll() {
             for (Copy copy : byText.values()) {
-                boolean isOwed = copy.storedUntil > world.now() && copy.mail.acks == 0;
+                boolean isOwed = copy.storedUntil > world.now() && acks.stream().noneMatch(it -> it.mayName(copy.mail));
                 check(!isOwed || shown.stream().anyMatch(it -> it.copy.mail == copy.mail), "lost", copy.text);
             }
         }
@@ -117,24 +132,25 @@ final class MailModel {
     final class Ack {
         private final Showing upTo;
         private final Connection on;
-        private final long sentAt = ++clock;
-        private final List<Mail> mayName = new ArrayList<>();
+
+        private final List<Question> successors;
+        private final List<Mail> meant = new ArrayList<>();
 
         Ack(Showing upTo, Connection on) {
             this.upTo = upTo;
             this.on = on;
             log(this + " is sent");
             acks.add(this);
-            mayName.addAll(upTo.connection.upTo(upTo));
-            mayName.addAll(on.upTo(upTo));
-            for (Question later : questions) {
-                if (!on.equals(upTo.connection)
-                        && later.at < on.openedAt
-                        && acks.stream()
-                                .anyMatch(it -> it.hasFreedLabelFor(later) && it.upTo.stream.equals(upTo.stream)))
-                    later.answers.stream().limit(upTo.seq + 1).forEach(it -> mayName.add(it.mail));
-            }
-            mayName.forEach(mail -> mail.acks++);
+            meant.addAll(upTo.connection.upTo(upTo));
+            if (StreamLabels.isRouters(upTo.stream)) meant.addAll(on.upTo(upTo));
+            successors = questions.stream().filter(this::mayHaveTakenLabel).toList();
+        }
+
+        boolean mayName(Mail mail) {
+            return meant.contains(mail)
+                    || successors.stream()
+                            .flatMap(it -> it.answers.stream().limit(upTo.seq + 1))
+                            .anyMatch(it -> it.mail == mail);
         }
 
         void onAnswered(@Nullable Exception failure) {
@@ -147,7 +163,7 @@ final class MailModel {
                         .filter(it -> it.label.equals(upTo.stream))
                         .count();
                 check(uses > 1 && !on.equals(upTo.connection), "refused", toString());
-                mayName.forEach(mail -> mail.acks--);
+                acks.remove(this);
             }
         }
 
@@ -156,9 +172,23 @@ final class MailModel {
             return on + "'s ack of " + upTo.stream + "/" + upTo.seq + " from " + upTo.connection;
         }
 
-        /** A label that is used again where it was acknowledged names the new stream. */
-        private boolean hasFreedLabelFor(Question later) {
-            return later.label.equals(upTo.stream) && later.asker.router.equals(on.router) && later.at > sentAt;
+        /**
+         * A label whose mail is gone may be used again. It then names the new stream at that router. It does so at any router if
+         * the earlier stream may have been erased where the new one was opened, or is forgotten.
+         */
+        private boolean mayHaveTakenLabel(Question later) {
+            Connection first = upTo.connection;
+            if (!later.label.equals(upTo.stream) || on.equals(first)) return false;
+            if (first.mayBeForgotten || !deletions.isEmpty() || world.now() - first.openedAtMillis > KEY_MILLIS)
+                return true;
+            if (later.asker.openedAt > first.openedAt && later.asker.router.equals(on.router)) return true;
+            return later.asker.openedAt > first.openedAt
+                    && (upTo.copy.storedUntil == 0
+                            || acks.stream()
+                                    .anyMatch(it -> it != this
+                                            && it.meant.contains(upTo.copy.mail)
+                                            && (it.on.router.equals(later.asker.router)
+                                                    || !it.upTo.stream.equals(upTo.stream))));
         }
     }
 
@@ -174,6 +204,7 @@ final class MailModel {
         void onEnded(boolean mayHaveErased) {
             if (!deletions.remove(this) || !mayHaveErased) return;
             log("the keys may be erased");
+            connections.forEach(it -> it.mayBeForgotten = true);
             byText.values().forEach(copy -> copy.mail.isForgotten |= !copy.mail.key.isEmpty());
         }
     }
@@ -192,8 +223,8 @@ final class MailModel {
         this.world = world;
     }
 
-    Connection connect(String router) {
-        connections.add(new Connection(router));
+    Connection connect(String router, boolean hasOneCopy) {
+        connections.add(new Connection(router, hasOneCopy));
         log(connections.getLast() + " connects");
         return connections.getLast();
     }

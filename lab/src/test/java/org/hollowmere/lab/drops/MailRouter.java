@@ -2,6 +2,7 @@ package org.hollowmere.lab.drops;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -43,7 +44,7 @@ final class MailRouter {
 
     private final class Application implements Reader {
         final Mailbox mailbox;
-        final MailModel.Connection connection = model.connect(machine.name());
+        final MailModel.Connection connection = model.connect(machine.name(), hasFile());
         final Map<Stream, String> labels = new HashMap<>();
         final Set<String> endedLabels = new HashSet<>();
         final MailboxCursor cursor;
@@ -109,6 +110,7 @@ final class MailRouter {
         private final List<MailModel.Copy> sent = new ArrayList<>();
         private final Destination.@Nullable Listener mailbox = loop.listener;
         private final Stream stream;
+        private @Nullable Application asker;
         private boolean isAborted;
 
         Inflow(Address from, boolean isAnswer) {
@@ -117,6 +119,7 @@ final class MailRouter {
             Application reader = application;
             if (!isAnswer || reader == null || !reader.isOpen) return;
             // The reader counts from 1, as every copy of its program does.
+            asker = reader;
             int label = 1;
             while (!reader.endedLabels.add(String.valueOf(label))) label++;
             reader.labels.put(stream, String.valueOf(label));
@@ -125,7 +128,7 @@ final class MailRouter {
 
         @SuppressWarnings("ReferenceEquality")
         boolean isOpen() {
-            return !isAborted && mailbox != null && mailbox == loop.listener;
+            return !isAborted && mailbox != null && mailbox == loop.listener && (asker == null || asker == application);
         }
 
         void send(MailModel.Copy copy, int size) {
@@ -156,6 +159,7 @@ final class MailRouter {
     private final World world;
     private final MailModel model;
     private final DataDirectory directory;
+    private final Path file;
     private SimLoop loop;
     private Mailboxes mailboxes;
     private @Nullable Application application;
@@ -166,6 +170,7 @@ final class MailRouter {
         this.model = model;
         machine = world.newMachine();
         directory = new DataDirectory(machine.disk().folder());
+        file = directory.mailFile(NAME);
         directory.adoptDestinationKeys(NAME, keys);
         loop = new SimLoop(world, machine.launch());
         mailboxes = restore(loop);
@@ -181,8 +186,8 @@ final class MailRouter {
     }
 
     /** Whether some of its mail is on its own disk. */
-    boolean hasFile() throws Problem {
-        return Files.exists(directory.mailFile(NAME));
+    boolean hasFile() {
+        return Files.exists(file);
     }
 
     boolean hasReader() {
@@ -251,8 +256,7 @@ final class MailRouter {
 
     void ack(MailModel.Showing upTo) {
         withReader(reader -> {
-            // No program means an earlier stream by a label that it has since used again.
-            if (!upTo.connection().equals(reader.connection) && reader.labels.containsValue(upTo.stream())) return;
+            if (!reader.connection.canMean(upTo)) return;
             MailModel.Ack ack = model.new Ack(upTo, reader.connection);
             reader.unansweredAcks++;
             var _ = reader.cursor.ack(upTo.stream(), upTo.seq(), failure -> {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -45,15 +44,14 @@ class MailSearchTest {
         assertThat(showings).anyMatch(count -> count > 50);
     }
 
-    /** In one, an ack passed over a copy that was only fetched. In the other, a pause made an old letter seem new. */
+    /** In these, the copy that was shown had come from a file, was taken back, was missing from a cache, and had expired. */
     @ParameterizedTest
-    @ValueSource(longs = {112, 358})
+    @ValueSource(longs = {2026, 2033, 2111, 2113})
     void storiesThatOnceFailed(long seed) throws Exception {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
     @Test
-    @ExpectedToFail("A closing takes two hosts' word that a parcel never had its receipt")
     void aHostThatSignsForAMessageAndDeniesItCannotHaveItMadeVoid() throws Exception {
         World.run(Seeds.of(1), world -> {
             var model = new MailModel(world);

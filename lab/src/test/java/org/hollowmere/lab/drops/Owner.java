@@ -127,10 +127,10 @@ final class Owner {
 
     private Storage refusingKeys(HostedStorage storage) {
         InvocationHandler handler = (_, method, arguments) -> {
-            if (world.hasNoRoomForKeys
-                    && method.getName().equals("write")
+            boolean writesKeys = method.getName().equals("write")
                     && arguments[0] instanceof List<?> items
-                    && items.stream().anyMatch(it -> ((Storage.Item) it).name().section() == Storage.Section.KEYS))
+                    && items.stream().anyMatch(it -> ((Storage.Item) it).name().section() == Storage.Section.KEYS);
+            if (world.hasNoRoomForKeys && (writesKeys || method.getName().equals("writeUnder")))
                 throw new StorageFailure(StorageFailure.Kind.OVER_QUOTA, "There is no room for keys.", "Wait.");
             try {
                 return method.invoke(storage, arguments);

@@ -62,6 +62,7 @@ final class World {
 
         Host(SeatKey key) {
             this.key = key;
+            machine.disk().setExclusive();
         }
 
         void start() {

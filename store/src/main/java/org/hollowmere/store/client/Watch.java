@@ -140,6 +140,7 @@ public final class Watch implements AutoCloseable {
         /** Whether the host may be asked again at once. */
         private boolean collect(HostChannel.Call sent) {
             try {
+                if (!sent.done().isDone()) throw new IOException("it is overdue");
                 Response.Listing listing = sent.await(Duration.ZERO).as(Response.Listing.class);
                 var entries = new ArrayList<Entry>();
                 var omitted = new ArrayList<RecordId>();

@@ -1,9 +1,16 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.box.MailStore.AckResult;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +30,19 @@ final class AckSearch {
 
         /** Indexes a page. Returns where to go on, or the start once there are no more. */
         Position index(Position after) throws StorageFailure, Malformed;
+
+        void reloadKeys() throws StorageFailure;
+
+        LabelOwners currentLabels() throws StorageFailure;
     }
+
+    /** The connection on which acks have come, with what it was shown under each label. */
+    record Reader(LabelOwners labels, StreamMarks shown, long shownUpTo) {}
 
     private final Storage storage;
     private final ParcelIndex parcels;
+    private final KeyIndex keys;
+    private final Originals originals;
     private final Listing listing;
     /** So that an ack which is sent twice costs no listing. */
     private final StreamMarks done = new StreamMarks();
@@ -36,14 +52,97 @@ final class AckSearch {
     private @Nullable Position after;
     private Drop.@Nullable Walk walk;
 
-    AckSearch(Storage storage, ParcelIndex parcels, Listing listing) {
+    AckSearch(Storage storage, ParcelIndex parcels, KeyIndex keys, Originals originals, Listing listing) {
+        this.keys = keys;
+        this.originals = originals;
         this.storage = storage;
         this.parcels = parcels;
         this.listing = listing;
     }
 
+    /** Hands each ack to the removal, unless its label is ambiguous. */
+    Map<String, AckResult> carryOut(Map<String, Long> acks, Reader reader, Removal removal)
+            throws StorageFailure, Malformed {
+        Set<String> unseen = acks.entrySet().stream()
+                .filter(it -> !reader.shown.reaches(it.getKey(), it.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        LabelOwners current = reader.labels;
+        if (storage.isRemote() && !unseen.isEmpty()) {
+            if (!unseen.stream().allMatch(StreamLabels::isRouters)) current = listing.currentLabels();
+            listing.reloadKeys(); // They say what has been detached, and which labels have been used.
+        }
+        var results = new HashMap<String, AckResult>();
+        var streams = new LinkedHashMap<String, String>();
+        var wanted = new LinkedHashMap<String, Long>();
+        for (var ack : acks.entrySet()) {
+            String label = ack.getKey();
+            KeyPin detached = originals.detachedUnder(label).orElse(null);
+            if (detached != null) {
+                if (ack.getValue() >= detached.seq()) removal.acknowledge(detached);
+                results.put(label, AckResult.DONE);
+                continue;
+            }
+            String stream = streamNamed(label, reader.labels, unseen.contains(label) ? current : null)
+                    .orElse(null);
+            if (stream == null)
+                results.put(
+                        label,
+                        current.mayHave(label) ? AckResult.AMBIGUOUS : ofGoneStream(label, ack.getValue(), removal));
+            else streams.put(label, stream);
+            if (stream != null && unseen.contains(label)) wanted.merge(stream, ack.getValue(), Math::max);
+        }
+        find(wanted);
+        for (var named : streams.entrySet()) {
+            long seq = Objects.requireNonNull(acks.get(named.getKey()));
+            results.put(named.getKey(), carryOut(named.getKey(), named.getValue(), seq, reader.shownUpTo, removal));
+        }
+        return results;
+    }
+
+    /** @param current null if the reader has been shown the message on this connection */
+    private Optional<String> streamNamed(String label, LabelOwners readers, @Nullable LabelOwners current)
+            throws StorageFailure {
+        if (!storage.isRemote() || StreamLabels.isRouters(label)) return Optional.of(LabelOwners.streamInFile(label));
+        return current == null ? readers.streamShownUnder(label) : current.streamStoredUnder(label);
+    }
+
+    /** Another router may have shown this run's mail. But a label that has been used before may be meant for the earlier stream. */
+    private AckResult carryOut(String label, String stream, long seq, long shownUpTo, Removal removal)
+            throws StorageFailure, Malformed {
+        boolean isFound = storage.isRemote() && parcels.reaches(stream, seq);
+        boolean isNamed = isFound && (label.equals(stream) || isOnlyUse(label, CopyList.Named.numberOf(stream)));
+        boolean hasNamed = removal.acknowledge(
+                stream, seq, isNamed || (isFound && wasShown(stream, shownUpTo)) ? Long.MAX_VALUE : shownUpTo);
+        if (hasNamed && isFound) done.raise(stream, seq);
+        if (!hasNamed && isFound && parcels.of(stream, 0).getFirst().first() <= seq) return AckResult.AMBIGUOUS;
+        for (CopyList.Named it : keys.awaitingAck(Originals.By.STREAM, stream, seq)) {
+            if (parcels.numberOf(it.copy().parcel()).isEmpty()) removal.acknowledge(it.copy());
+        }
+        return hasNamed ? AckResult.DONE : AckResult.NOTHING;
+    }
+
+    /** No stored mail has that label, but a reader may have been shown some that its writer has since taken back. */
+    private AckResult ofGoneStream(String label, long seq, Removal removal) throws StorageFailure, Malformed {
+        List<CopyList.Named> gone = keys.awaitingAck(Originals.By.LABEL, label, seq);
+        if (gone.isEmpty()) return AckResult.NOTHING;
+        long stream = gone.getFirst().stream();
+        if (gone.stream().anyMatch(it -> it.stream() != stream) || !isOnlyUse(label, stream))
+            return AckResult.AMBIGUOUS;
+        for (CopyList.Named it : gone) removal.acknowledge(it.copy());
+        return AckResult.NOTHING;
+    }
+
+    private boolean isOnlyUse(String label, long stream) throws StorageFailure {
+        return keys.usesOf(label).stream().allMatch(it -> it.isOf(stream));
+    }
+
+    private boolean wasShown(String stream, long shownUpTo) throws StorageFailure {
+        return parcels.of(stream, 0).getFirst().number() <= shownUpTo;
+    }
+
     /** Returns once the index has each of those messages that is still stored. */
-    void find(Map<String, Long> acks) throws StorageFailure, Malformed {
+    private void find(Map<String, Long> acks) throws StorageFailure, Malformed {
         long began = Platform.current().nanoTime();
         for (var ack : acks.entrySet()) {
             if (done.reaches(ack.getKey(), ack.getValue()) || parcels.reaches(ack.getKey(), ack.getValue())) continue;
@@ -67,14 +166,9 @@ final class AckSearch {
         if (storage.isRemote()) sought = Map.of();
     }
 
-    /** Of an ack that named a stored message. */
-    void onDone(String stream, long seq) {
-        done.raise(stream, seq);
-    }
-
     private void step() throws StorageFailure, Malformed {
         if (after != null) after = listing.index(after);
         if (Position.START.equals(after)) after = null;
-        if (walk != null && !walk.step(new DropIndexer(parcels, 0, new ArrayList<>(), false))) walk = null;
+        if (walk != null && !walk.step(new DropIndexer(parcels, 0, null, false))) walk = null;
     }
 }

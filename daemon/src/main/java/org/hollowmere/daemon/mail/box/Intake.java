@@ -14,22 +14,25 @@ import org.hollowmere.daemon.mail.box.MailStore.Verdict;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.node.Deadline;
 
-/** One batch of new mail on its way to the storage. It reads nothing there, so it waits for one write and no more. */
+/** One batch of new mail on its way to the storage. It reads nothing there. */
 final class Intake {
     private final Storage storage;
     private final OwnRecords own;
     private final KeyIndex keys;
     private final LongSupplier clock;
     private final long networkTime;
+    private final long router;
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Parcel> parcels = new ArrayList<>();
     private final Map<Position, Deadline> deadlines = new HashMap<>();
     private final Map<String, Parcel> byStream = new HashMap<>();
+    private final Map<Position, Asker> askers = new HashMap<>();
     private final Set<String> broken = new HashSet<>();
     /** Those with a parcel. What a stream has before that is confirmed by its key, whatever becomes of the write. */
     private final List<Integer> dependOnTheWrite = new ArrayList<>();
 
-    Intake(Storage storage, OwnRecords own, KeyIndex keys, LongSupplier clock) {
+    Intake(Storage storage, OwnRecords own, KeyIndex keys, LongSupplier clock, long router) {
+        this.router = router;
         this.storage = storage;
         this.own = own;
         this.keys = keys;
@@ -83,6 +86,7 @@ final class Intake {
         } else if (!isRepeated) {
             Parcel parcel = parcelFor(message);
             parcel.letters().add(new Parcel.Letter(message.seq(), digest, message.data()));
+            if (parcel.hasReadersLabel()) askers.put(parcel.position(), new Asker(router, arrival.readerCameAt()));
             deadlines.merge(parcel.position(), arrival.deadline(), (a, b) -> a.millisLeft() <= b.millisLeft() ? a : b);
         }
         if (verdict == Verdict.SAFE && byStream.containsKey(message.stream())) dependOnTheWrite.add(verdicts.size());
@@ -102,7 +106,21 @@ final class Intake {
     /** The clock is read last, so a freeze makes the recorded deadline later than the one that the receipt is judged by. */
     private Parcel withAttempt(Parcel parcel) {
         long left = Objects.requireNonNull(deadlines.get(parcel.position())).millisLeft();
-        return parcel.with(new Parcel.Attempt(left + clock.getAsLong(), own.decidedUpTo()));
+        return parcel.with(new Parcel.Attempt(
+                left + clock.getAsLong(), own.decidedUpTo(), askers.getOrDefault(parcel.position(), Asker.UNKNOWN)));
+    }
+
+    /** One of two signers may lie. So unless all have signed, a second write tells later runs that the parcel had its receipt. */
+    private Map<Position, StorageFailure> append(LogRecovery.Hosts hosts, List<Item> items) throws StorageFailure {
+        var onlyOnTwo = new ArrayList<Position>();
+        var refused = new HashMap<>(hosts.append(items, deadlines, networkTime, onlyOnTwo::add));
+        onlyOnTwo.removeIf(it -> Objects.requireNonNull(deadlines.get(it)).hasPassed());
+        try {
+            if (!onlyOnTwo.isEmpty()) hosts.write(own.onSigned(onlyOnTwo));
+        } catch (StorageFailure e) {
+            onlyOnTwo.forEach(parcel -> refused.put(parcel, e));
+        }
+        return refused;
     }
 
     /** Adds why streams have failed. A sender chooses its deadline, so one that is near must not fail the others. */
@@ -110,7 +128,9 @@ final class Intake {
         if (storage.isRemote()) parcels.replaceAll(this::withAttempt);
         List<Item> items =
                 parcels.stream().flatMap(parcel -> parcel.toItems().stream()).toList();
-        Map<Position, StorageFailure> refused = storage.append(items, deadlines, networkTime);
+        Map<Position, StorageFailure> refused = storage instanceof LogRecovery.Hosts hosts
+                ? append(hosts, items)
+                : storage.append(items, deadlines, networkTime);
         for (Parcel parcel : parcels) {
             StorageFailure failure = refused.get(parcel.position());
             // A disk stalled, or this process was frozen.

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -39,10 +40,7 @@ final class KeyIndex {
     private final Storage storage;
     private final Scratch scratch;
     private final Originals originals;
-    /** Pins have a writer of their own, since another thread writes keys meanwhile. */
-    private final OwnRecords pinWriter = new OwnRecords(() -> Import.EPOCH + 1);
 
-    private final Turns pinning = new Turns();
     /** For each epoch of each writer, the last of its records that has been loaded. It writes them one after the other. */
     private final NavigableMap<Position, Position> loaded = new TreeMap<>();
 
@@ -85,8 +83,9 @@ final class KeyIndex {
     /** Of a record that has been fetched or written. */
     synchronized void add(Item record) throws StorageFailure, Malformed {
         Position position = record.name().position();
-        if (record.version() == KeyPin.RECORD_VERSION) {
-            addPins(position, KeyPin.parse(record.body()));
+        CopyList copies = CopyList.of(record).orElse(null);
+        if (copies != null) {
+            add(position, copies);
             return;
         }
         long life = record.version() == MessageKey.DROP_RECORD_VERSION
@@ -95,8 +94,20 @@ final class KeyIndex {
         List<MessageKey> keys = MessageKey.parse(record.body());
         for (MessageKey key : keys) add(key, key.storedAt() + life, true);
         long newest = keys.stream().mapToLong(MessageKey::storedAt).max().orElse(0);
-        long charge = Math.max(LEAST_CHARGE_PER_RECORD, (long) keys.size() * CHARGE_PER_KEY);
+        long charge = record.version() == LabelUse.RECORD_VERSION
+                ? 0
+                : Math.max(LEAST_CHARGE_PER_RECORD, (long) keys.size() * CHARGE_PER_KEY);
         scratch.update("REPLACE INTO key_records VALUES (?, ?, ?, ?)", position, newest, newest + life, charge);
+    }
+
+    synchronized void add(Position record, CopyList list) throws StorageFailure {
+        for (CopyList.Named it : list.copies()) {
+            if (list.kind() == CopyList.PINS) originals.onPinned(it, list.ballot(), record);
+            else originals.onDetached(it.copy());
+        }
+        long until =
+                list.copies().stream().mapToLong(it -> it.copy().until()).max().orElse(0);
+        scratch.update("REPLACE INTO key_records VALUES (?, 0, ?, 0)", record, until);
     }
 
     /** Such a message stays until a copy of it is acknowledged, so no more copies are needed. A repeat must not prolong its key. */
@@ -116,20 +127,28 @@ final class KeyIndex {
         return scratch.number(sql, copy.key().digest(), copy.until(), copy.key().storedAt()) > 0;
     }
 
-    /** Unless the hosts have no room. A file needs no pins, since every run meets its mail in the same order. */
-    void pin(List<KeyPin> copies) throws StorageFailure {
-        if (copies.isEmpty() || !(storage instanceof LogRecovery.Hosts hosts)) return;
-        var _ = MailStore.unlessRefused(() -> {
-            try (var _ = pinning.take()) {
-                for (int from = 0; from < copies.size(); from += KeyPin.MAX_PER_RECORD) {
-                    List<KeyPin> some = copies.subList(from, Math.min(copies.size(), from + KeyPin.MAX_PER_RECORD));
-                    var name = new Name(Section.KEYS, pinWriter.next(hosts.surelyPast()));
-                    storage.write(List.of(new Item(name, KeyPin.RECORD_VERSION, KeyPin.toBytes(some))));
-                    addPins(name.position(), some);
-                }
-            }
-            return true;
-        });
+    /** The streams with that label of which mail has lately been erased. */
+    List<LabelUse> usesOf(String label) throws StorageFailure {
+        return scratch.query(
+                "SELECT digest, max(stored_at) FROM keys WHERE digest BETWEEN ? AND ? GROUP BY digest",
+                row -> new LabelUse(new MessageKey(row.getBytes(1), row.getLong(2))),
+                LabelUse.bound(label, 0),
+                LabelUse.bound(label, -1));
+    }
+
+    /** The pinned copies up to that {@code seq} that are neither acknowledged nor detached. They need not be stored any more. */
+    List<CopyList.Named> awaitingAck(Originals.By by, String name, long seq) throws StorageFailure {
+        var awaiting = new ArrayList<CopyList.Named>();
+        for (CopyList.Named it : originals.named(by, name, seq)) {
+            if (isAcknowledged(it.copy()) || originals.isDetached(it.copy())) originals.forget(it);
+            else awaiting.add(it);
+        }
+        return awaiting;
+    }
+
+    /** Whether a record has taken so long, as in a suspend, that other runs may no longer look for it. It must then be written anew. */
+    static boolean isOverlooked(Position record, long networkTime) {
+        return networkTime / 1000 - record.began() > OPEN_EPOCH_SECONDS - 60;
     }
 
     /** Takes room for a new key, if there is any. */
@@ -169,12 +188,6 @@ final class KeyIndex {
                 key.storedAt(),
                 until,
                 isAcknowledged);
-    }
-
-    private void addPins(Position record, List<KeyPin> pins) throws StorageFailure {
-        for (KeyPin pin : pins) originals.onPinned(pin, record);
-        long until = pins.stream().mapToLong(KeyPin::until).max().orElse(0);
-        scratch.update("REPLACE INTO key_records VALUES (?, 0, ?, 0)", record, until);
     }
 
     /** So that restarts do not refill it, the newest key of an earlier run counts as having emptied it. */

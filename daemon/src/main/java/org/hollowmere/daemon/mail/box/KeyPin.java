@@ -2,19 +2,15 @@ package org.hollowmere.daemon.mail.box;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
-/**
- * Names one stored copy of a keyed message. Written to the hosts, it asks every run to show that copy and no other. It never
- * lets anything be erased.
- */
+/** Names one stored copy of a keyed message. */
 record KeyPin(MessageKey key, Position parcel, long seq) {
-    /** Of their records, which are among the records of keys, and expire as those do. */
-    static final long RECORD_VERSION = 1;
-
-    static final int MAX_PER_RECORD = 4096;
 
     static KeyPin of(Parcel parcel, Parcel.Letter letter) {
         return new KeyPin(new MessageKey(letter.digest(), parcel.storedAt()), parcel.position(), letter.seq());
@@ -25,20 +21,43 @@ record KeyPin(MessageKey key, Position parcel, long seq) {
         return key.storedAt() + (parcel.isInDrop() ? MessageKey.LIFE_IN_DROP_MILLIS : MessageKey.LIFE_MILLIS);
     }
 
-    boolean isSameCopy(KeyPin other) {
-        return parcel.equals(other.parcel) && seq == other.seq;
+    /** That under which it is shown once it has been detached from its stream. */
+    String ownLabel() {
+        return StreamLabels.of(Bytes.i64(Suite.hash("mail repeat", parcel.toBytes(), Bytes.of(seq)), 0));
+    }
+
+    /** Whether two copies with one digest are so close in time that one repeats the other. */
+    boolean overlaps(KeyPin other) {
+        return key.storedAt() <= other.until() && other.key.storedAt() <= until();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof KeyPin it && parcel.equals(it.parcel) && seq == it.seq;
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(parcel, seq);
+    }
+
+    static KeyPin read(WireReader in) throws Malformed {
+        return new KeyPin(MessageKey.read(in), Position.read(in), in.i64());
+    }
+
+    WireWriter write(WireWriter out) {
+        return key.write(out).bytes(parcel.toBytes()).i64(seq);
     }
 
     static byte[] toBytes(List<KeyPin> pins) {
         var out = new WireWriter();
-        for (KeyPin pin : pins) pin.key.write(out).bytes(pin.parcel.toBytes()).i64(pin.seq);
+        for (KeyPin pin : pins) pin.write(out);
         return out.toBytes();
     }
 
     static List<KeyPin> parse(byte[] bytes) throws Malformed {
         var pins = new ArrayList<KeyPin>();
-        for (var in = new WireReader(bytes); in.remaining() > 0; )
-            pins.add(new KeyPin(MessageKey.read(in), Position.read(in), in.i64()));
+        for (var in = new WireReader(bytes); in.remaining() > 0; ) pins.add(read(in));
         return pins;
     }
 }

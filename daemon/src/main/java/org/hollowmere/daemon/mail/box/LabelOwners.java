@@ -1,111 +1,117 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.SequencedMap;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Section;
 import org.hollowmere.store.wire.Suite;
 
 /**
- * Which stream each label names for one reader. Readers at two routers can choose the same label, so a stream is known by its
- * label and its writer. A label that one writer's mail had when the reader came names that writer's stream, and one that none
- * had names this run's. Any other stream is shown under a label of the router's, which is the same on every machine.
+ * Which stream each label names, as the hosts had them at one time. Readers at two routers can choose the same label, and either
+ * may send an old ack again. So a label names a stream only if it can mean no other. Every stream also has a label of the router's,
+ * which is the same on every machine, and is shown under that otherwise.
  */
 final class LabelOwners {
     private static final int MAX_LABELS = 32_768;
-    private static final int REMEMBERED_LABELS = 4096;
+
+    private record Owner(String stream, Asker asker) {}
 
     private final Storage storage;
-    private final long ownWriter;
-    /** Empty for a label that several have. */
-    private final Map<String, OptionalLong> writers = new HashMap<>();
+    private final OwnRecords own;
+    private final KeyIndex keys;
+    private final long router;
 
-    /** The writer that each label named at its last ack, in this run. */
-    private Map<String, Long> acknowledged = Collections.synchronizedMap(new LinkedHashMap<>());
+    /** Empty for a label that several have. */
+    private final Map<String, Optional<Owner>> stored = new HashMap<>();
+
+    /** What the labels that have lately been shown name for this reader. */
+    private final SequencedMap<String, String> shown = new LinkedHashMap<>();
 
     /** It lists the notes, since every parcel with a reader's label has one. */
-    LabelOwners(Storage storage, OwnRecords own) throws StorageFailure {
+    LabelOwners(Storage storage, OwnRecords own, KeyIndex keys, long router) throws StorageFailure {
         this.storage = storage;
-        ownWriter = storage.isRemote() ? own.writer() : 0;
+        this.own = own;
+        this.keys = keys;
+        this.router = router;
         List<Position> hidden = own.hidden();
         storage.forEachPage(Section.NOTES, items -> {
             for (Item item : items) if (!hidden.contains(item.name().position())) add(Note.of(item));
         });
     }
 
-    /** A reader may send its last ack again, so a label that has named one stream at this router never names another router's. */
-    void follow(LabelOwners before) {
-        acknowledged = before.acknowledged;
-        writers.replaceAll((label, writer) -> {
-            Long earlier = acknowledged.get(label);
-            return earlier == null || writer.isEmpty() || writer.getAsLong() == ownWriter
-                    ? writer
-                    : OptionalLong.of(earlier);
-        });
+    /** A name that no other stream has. */
+    static String streamOf(Parcel parcel, Storage storage) {
+        return stream(parcel.label().toString(), parcel.position(), parcel.asker(), storage);
     }
 
-    void onAck(String label) {
-        if (StreamLabels.isRouters(label)) return;
-        Map<String, Long> all = acknowledged;
-        synchronized (all) {
-            all.remove(label);
-            writerOf(label).ifPresent(writer -> all.put(label, writer));
-            if (all.size() > REMEMBERED_LABELS)
-                all.remove(all.keySet().iterator().next());
-        }
+    /** The runs of a file follow each other, so there a label is enough. */
+    static String streamInFile(String label) {
+        return StreamLabels.isRouters(label) ? label : hashed(label, 0, Asker.UNKNOWN);
     }
 
     List<String> labels(int limit) {
-        return writers.keySet().stream().limit(limit).toList();
+        return stored.keySet().stream().limit(limit).toList();
     }
 
-    boolean isAmbiguous(String label) {
-        return writerOf(label).isEmpty();
-    }
-
-    /** The stream that an ack names, as in {@link #streamOf}. No stream has the name that an ambiguous label gives. */
-    String streamNamed(String label) {
-        OptionalLong writer = writerOf(label);
-        return writer.isEmpty() ? label : stream(label, writer.getAsLong());
-    }
-
-    /** A name that no other stream has. */
-    static String streamOf(Parcel parcel, Storage storage) {
-        return stream(parcel.label().toString(), writerAt(parcel.position(), storage));
-    }
-
-    Object labelOf(Parcel parcel) {
+    /** The keys must have been loaded. */
+    synchronized Object labelOf(Parcel parcel) throws StorageFailure {
+        if (!parcel.hasReadersLabel() || !storage.isRemote()) return parcel.label();
+        String label = parcel.label().toString();
         String stream = streamOf(parcel, storage);
-        return streamNamed(parcel.label().toString()).equals(stream) ? parcel.label() : stream;
+        String named = shown.get(label);
+        if (named == null && stored.containsKey(label))
+            named = streamStoredUnder(label).orElse("");
+        if (named == null && own.has(parcel.position())) named = stream;
+        if (named != null) shown.putLast(label, named);
+        if (shown.size() > MAX_LABELS) shown.pollFirstEntry();
+        return stream.equals(named) ? parcel.label() : stream;
+    }
+
+    synchronized Optional<String> streamShownUnder(String label) {
+        return Optional.ofNullable(shown.get(label)).filter(it -> !it.isEmpty());
+    }
+
+    /** False if it is known that no mail has that label. */
+    boolean mayHave(String label) {
+        return stored.containsKey(label) || stored.size() >= MAX_LABELS;
+    }
+
+    /** Empty if another stream has the label too, or has lately had it for a reader that may be another. */
+    Optional<String> streamStoredUnder(String label) throws StorageFailure {
+        Owner owner = stored.getOrDefault(label, Optional.empty()).orElse(null);
+        if (owner == null) return Optional.empty();
+        long stream = CopyList.Named.numberOf(owner.stream);
+        if (keys.awaitingAck(Originals.By.LABEL, label, Long.MAX_VALUE).stream().anyMatch(it -> it.stream() != stream))
+            return Optional.empty();
+        for (LabelUse use : keys.usesOf(label)) {
+            boolean isSuccessor = use.key().storedAt() <= owner.asker.since() && owner.asker.router() == router;
+            if (!use.isOf(stream) && !use.wasAt(owner.asker.router()) && !isSuccessor) return Optional.empty();
+        }
+        return Optional.of(owner.stream);
     }
 
     private void add(Note note) {
         if (StreamLabels.isRouters(note.label())) return;
-        if (writers.size() >= MAX_LABELS && !writers.containsKey(note.label())) return;
-        writers.merge(
-                note.label(),
-                OptionalLong.of(writerAt(note.parcel(), storage)),
-                (a, b) -> a.equals(b) ? a : OptionalLong.empty());
+        if (stored.size() >= MAX_LABELS && !stored.containsKey(note.label())) return;
+        var owner = new Owner(stream(note.label(), note.parcel(), note.asker(), storage), note.asker());
+        stored.merge(note.label(), Optional.of(owner), (a, b) -> a.equals(b) ? a : Optional.empty());
     }
 
-    private OptionalLong writerOf(String label) {
-        return writers.getOrDefault(label, OptionalLong.of(ownWriter));
+    private static String stream(String label, Position parcel, Asker asker, Storage storage) {
+        return storage.isRemote() && !StreamLabels.isRouters(label)
+                ? hashed(label, parcel.writer(), asker)
+                : streamInFile(label);
     }
 
-    /** The runs of a file follow each other, and so count as one. */
-    private static long writerAt(Position parcel, Storage storage) {
-        return storage.isRemote() ? parcel.writer() : 0;
-    }
-
-    private static String stream(String label, long writer) {
-        if (StreamLabels.isRouters(label)) return label;
-        return StreamLabels.of(
-                Bytes.i64(Suite.hash("mail label", Bytes.of(writer), label.getBytes(StandardCharsets.UTF_8)), 0));
+    private static String hashed(String label, long writer, Asker asker) {
+        return StreamLabels.of(Bytes.i64(
+                Suite.hash("mail label", Bytes.of(writer), asker.toBytes(), label.getBytes(StandardCharsets.UTF_8)),
+                0));
     }
 }

@@ -1,14 +1,19 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Page;
+import org.hollowmere.daemon.mail.box.Storage.Section;
+import org.hollowmere.node.Deadline;
 
 /**
  * Decides the parcels that other runs have left in doubt, as BookKeeper recovers a ledger. A killed run may leave one on a
@@ -16,7 +21,7 @@ import org.hollowmere.daemon.mail.box.Storage.Page;
  *
  * <p>A listing of two hosts has every parcel that had its receipt before the listing began, and none has a receipt after
  * its deadline. So whatever it lacks, and was due by then, has failed, and a {@link Closing} says so to all later runs.
- * The argument is {@code verify/models/closing.pml}.
+ * A host that signed and then denies it cannot have a parcel made void: see {@link SignedList}. The argument is {@code verify/models/closing.pml}.
  */
 public final class LogRecovery {
     /** Deadlines are 15 s short of promise 1's minute, of which clocks take six. */
@@ -27,10 +32,21 @@ public final class LogRecovery {
     /** Positions at which some host says that it has a parcel that is not void. If there may be more, it ends at {@code next}. */
     public record Names(List<Position> positions, Optional<Position> next) {}
 
+    /** A page, and whether every host has answered for it. Only then can no one host have hidden a record. */
+    public record Survey(Page page, boolean isOfAll) {}
+
     /** Storage at which a failed write can take effect later. */
     public interface Hosts extends Storage {
         /** A time that has passed by every router's clock. */
         long surelyPast() throws StorageFailure;
+
+        /** As {@link Storage#append}, and names the stored parcels for which some host has not signed. */
+        Map<Position, StorageFailure> append(
+                List<Item> items, Map<Position, Deadline> deadlines, long networkTime, Consumer<Position> onlyOnTwo)
+                throws StorageFailure;
+
+        /** A short page, for which the third host is given some time too. */
+        Survey survey(Section section, Position after) throws StorageFailure;
 
         /** Such a time from before any parcel was listed. */
         long beforeListing();
@@ -58,13 +74,15 @@ public final class LogRecovery {
     /** The last deadline that another run's parcel can have. */
     private final AtomicLong lastDeadline = new AtomicLong(UNKNOWN);
 
-    private final Object closingNow = new Object();
+    /** Those that a closing excludes, and that cannot be made void until all hosts answer. */
+    private final PositionRanges doubted = new PositionRanges();
+
+    private final Turns closingNow = new Turns();
     private volatile Closing closing = new Closing(0, 0, new PositionRanges());
     /** It has met every parcel that had a receipt and was due by then. Zero until all have been listed once. */
     private volatile long metUpTo;
 
     private volatile long unbrokenSince;
-    private volatile boolean hasMetLatecomer;
 
     LogRecovery(Hosts hosts, OwnRecords own, Originals originals) {
         this.hosts = hosts;
@@ -80,13 +98,6 @@ public final class LogRecovery {
     /** Whether a parcel of another run may still turn up. */
     boolean isOpen() {
         return closing.upTo() < lastDeadline.get();
-    }
-
-    /** Whether a later run might meet, ahead of that parcel, one that this run had not met first. */
-    boolean mayBeOvertaken(Parcel parcel) {
-        return hasMetLatecomer
-                || (isOpen() && closing.upTo() < parcel.storedAt() + Stream.OUTCOME_WITHIN_MILLIS)
-                || !own.retracted().isEmpty();
     }
 
     long surelyPast() throws StorageFailure {
@@ -107,42 +118,64 @@ public final class LogRecovery {
         metUpTo = hosts.beforeListing();
     }
 
-    /** Of these parcels of other runs, those that exist. The others are made void. */
+    /** Of these parcels of other runs, those that exist. The others are made void, once no host can be hiding their receipt. */
     List<Parcel> admit(List<Item> items) throws StorageFailure, Malformed {
         var admitted = new ArrayList<Parcel>();
         var failed = new ArrayList<Name>();
+        var surveys = new HashMap<Name, Survey>();
         for (Item item : items) {
             Parcel parcel = Parcel.of(item);
-            if (admit(parcel, hosts.isKept(item))) admitted.add(parcel);
-            else parcel.toItems().forEach(each -> failed.add(each.name()));
+            if (isExcluded(parcel) && !hosts.isKept(item)) {
+                Name list = SignedList.nameFor(parcel.position());
+                Survey survey = surveys.get(list);
+                if (survey == null)
+                    survey = hosts.survey(list.section(), list.position().withCount(0));
+                surveys.put(list, survey);
+                if (!isSigned(parcel.position(), survey)) {
+                    if (survey.isOfAll) parcel.toItems().forEach(each -> failed.add(each.name()));
+                    else onDoubted(parcel.position());
+                    continue;
+                }
+            }
+            onMet(parcel);
+            admitted.add(parcel);
         }
-        if (!failed.isEmpty()) hosts.retract(failed);
+        if (!failed.isEmpty()) {
+            var _ = MailStore.unlessRefused(() -> {
+                hosts.retract(failed);
+                return true;
+            });
+        }
         return admitted;
     }
 
     /** Closes other runs' logs as far as the first listing allows, in one round trip. */
     void closeAsListed() throws StorageFailure {
-        synchronized (closingNow) {
-            long upTo = metUpTo;
-            if (upTo <= closing.upTo()) return;
-            PositionRanges parcels = known();
-            if (parcels.hasOverflowed()) return;
-            var next = new Closing(unbrokenSince, upTo, parcels);
-            hosts.writeClosing(upTo, next.body());
-            adopt(next);
+        try (var _ = closingNow.take()) {
+            writeClosing();
         }
+    }
+
+    private void writeClosing() throws StorageFailure {
+        long upTo = metUpTo;
+        if (upTo <= closing.upTo()) return;
+        PositionRanges parcels = known();
+        if (parcels.hasOverflowed()) return;
+        var next = new Closing(unbrokenSince, upTo, parcels);
+        hosts.writeClosing(upTo, next.body());
+        adopt(next);
     }
 
     /** Looks for parcels that have turned up since it last looked, and then closes the logs up to the present. */
     void close(Runnable onLatecomer) throws StorageFailure, Malformed {
-        synchronized (closingNow) {
+        try (var _ = closingNow.take()) {
             if (metUpTo == 0) return;
             long now = surelyPast();
             if (now - metUpTo >= EVERY_MILLIS / 2) {
                 findLatecomers(onLatecomer);
                 metUpTo = now;
             }
-            closeAsListed();
+            writeClosing();
         }
     }
 
@@ -168,7 +201,7 @@ public final class LogRecovery {
                     .filter(it -> !own.has(it.name().position())
                             && !known.contains(it.name().position()))
                     .toList();
-            if (!unknown.isEmpty()) onLatecomer.run();
+            if (unknown.stream().anyMatch(it -> !isDoubted(it.name().position()))) onLatecomer.run();
             var _ = admit(unknown);
             if (!page.more()) return;
             after = page.items().getLast().name().position();
@@ -181,17 +214,31 @@ public final class LogRecovery {
         return known;
     }
 
-    /** A run may have relied on a parcel while the closing that excludes it was on one host only. */
-    private synchronized boolean admit(Parcel parcel, boolean isKept) throws StorageFailure {
+    private static boolean isSigned(Position parcel, Survey survey) throws Malformed {
+        for (Item item : survey.page.items())
+            if (item.name().equals(SignedList.nameFor(parcel)))
+                return SignedList.of(item).has(parcel);
+        return false;
+    }
+
+    /** A run may have shown a parcel while the closing that excludes it was on one host only. */
+    private synchronized boolean isExcluded(Parcel parcel) throws StorageFailure {
+        return !met.contains(parcel.position()) && closing.excludes(parcel) && !originals.hasPinIn(parcel);
+    }
+
+    private synchronized void onDoubted(Position parcel) {
+        doubted.add(parcel, parcel.count());
+    }
+
+    private synchronized boolean isDoubted(Position parcel) {
+        return doubted.contains(parcel);
+    }
+
+    private synchronized void onMet(Parcel parcel) {
         Position position = parcel.position();
-        if (!met.contains(position)) {
-            if (!isKept && closing.excludes(parcel) && !originals.hasPinIn(parcel)) return false;
-            if (metUpTo > 0) hasMetLatecomer = true;
-            met.add(position, position.count());
-        }
+        met.add(position, position.count());
         Parcel.Attempt attempt = parcel.attempt();
         if (attempt != null) met.add(position.withCount(0), attempt.settledUpTo());
-        return true;
     }
 
     private synchronized void adopt(Closing other) {

@@ -2,16 +2,12 @@ package org.hollowmere.daemon.mail.box;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
@@ -43,7 +39,12 @@ public final class MailStore implements AutoCloseable {
     /** Far longer than an epoch of any writer, and than clocks differ. */
     private static final long COMPACT_AFTER_MILLIS = Duration.ofDays(2).toMillis();
 
-    public record Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
+    /** @param readerCameAt if a reader chose the label, the network's time at which it connected */
+    public record Arrival(StoredMessage stored, byte[] key, Deadline deadline, long readerCameAt) {
+        public Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
+            this(stored, key, deadline, 0);
+        }
+
         public int size() {
             return stored.data().length + Parcel.LETTER_OVERHEAD;
         }
@@ -56,6 +57,14 @@ public final class MailStore implements AutoCloseable {
      * @param mayBeKnown whether another router may have shown it before this reader came
      */
     public record Shown(StoredMessage message, long number, boolean mayBeKnown) {}
+
+    public enum AckResult {
+        DONE,
+        /** No stored message has that name. */
+        NOTHING,
+        /** Its label may mean another stream than the one that is stored, so nothing was erased. */
+        AMBIGUOUS
+    }
 
     public enum Verdict {
         /** Durable: stored now, or earlier under the same key. */
@@ -85,22 +94,22 @@ public final class MailStore implements AutoCloseable {
     /** One reader's way through the mail: first that of other runs, and then this run's as it comes. */
     public final class Pass {
         private final long id;
-        /** What is marked as shown outlasts a failure in the middle of its page. */
-        private final List<Shown> found = new ArrayList<>();
-
-        private final List<KeyPin> unpinned = new ArrayList<>();
+        private final Lineup direct;
+        private final Lineup inDrop;
         private final long ownBefore = own.count();
         private volatile boolean hasMetOldParcels;
+        private volatile boolean hasMetOldLetters;
         private long looks = -1;
         private boolean inOthers;
         private Position after = Position.START;
         private long ownUpTo;
         private final Drop.@Nullable Walk letters =
                 storage.drop().map(Drop::walk).orElse(null);
-        private final List<Shown> foundInDrop = new ArrayList<>();
 
         private Pass(long id) {
             this.id = id;
+            direct = new Lineup(id, storage, scratch, parcels, keys, election);
+            inDrop = new Lineup(id, storage, scratch, parcels, keys, election);
         }
 
         /** As {@link #read}, for the drop. A second thread may do this, so that neither kind of mail waits for the other. */
@@ -108,11 +117,10 @@ public final class MailStore implements AutoCloseable {
             if (letters == null) return List.of();
             return checked(() -> {
                 load();
-                while (foundInDrop.isEmpty()
-                        && letters.step(new DropIndexer(parcels, id, foundInDrop, hasMetOldParcels))) {}
-                List<Shown> shown = List.copyOf(foundInDrop);
-                foundInDrop.clear();
-                return shown;
+                List<Shown> found =
+                        inDrop.next(() -> letters.step(new DropIndexer(parcels, id, inDrop, hasMetOldParcels)));
+                hasMetOldLetters = letters.hasReachedEnd();
+                return found;
             });
         }
 
@@ -120,6 +128,11 @@ public final class MailStore implements AutoCloseable {
         public void onShown(StoredMessage message) {
             Labels known = labels;
             if (known != null && known.pass == id) known.shown.raise(message.stream(), message.seq());
+        }
+
+        public boolean hasShown(String label, long seq) {
+            Labels known = labels;
+            return known != null && known.pass == id && known.shown.reaches(label, seq);
         }
 
         /** Has the next read ask the hosts for the drop's new letters. Any thread may call it. */
@@ -144,18 +157,14 @@ public final class MailStore implements AutoCloseable {
         /** The next few messages; none if the reader has seen them all. */
         public List<Shown> read() throws StorageFailure {
             return checked(() -> {
-                while (found.isEmpty() && readPage()) {}
-                keys.pin(unpinned);
+                List<Shown> found = direct.next(this::readPage);
                 if (recovery != null && found.isEmpty() && !hasBegunToClose.getAndSet(true)) {
                     unlessRefused(() -> {
                         recovery.closeAsListed();
                         return true;
                     });
                 }
-                unpinned.clear();
-                List<Shown> shown = List.copyOf(found);
-                found.clear();
-                return shown;
+                return found;
             });
         }
 
@@ -186,17 +195,7 @@ public final class MailStore implements AutoCloseable {
         private void show(Parcel parcel) throws StorageFailure {
             Object label = labelsFor(id).owners.labelOf(parcel);
             boolean isNew = own.has(parcel.position()) && parcel.position().count() > ownBefore;
-            List<Shown> shown =
-                    parcels.add(parcel, id, new ParcelIndex.Novelty(isNew, letters == null || letters.hasReachedEnd()));
-            for (Shown it : shown) {
-                var message = new StoredMessage(label, it.message.seq(), parcel.from(), it.message.data());
-                found.add(new Shown(message, it.number, it.mayBeKnown));
-            }
-            if (recovery == null || !recovery.mayBeOvertaken(parcel)) return;
-            Set<Long> seqs = shown.stream().map(it -> it.message().seq()).collect(Collectors.toSet());
-            for (KeyPin copy : parcel.keyed()) {
-                if (seqs.contains(copy.seq()) && !originals.isPinned(copy)) unpinned.add(copy);
-            }
+            direct.add(parcel, new Lineup.Context(label, isNew, hasMetOldLetters, null));
         }
 
         private long listOwn(long upTo) throws StorageFailure, Malformed {
@@ -233,6 +232,17 @@ public final class MailStore implements AutoCloseable {
             reload();
         }
 
+        @Override
+        public void reloadKeys() throws StorageFailure {
+            MailStore.this.reloadKeys();
+        }
+
+        @Override
+        public LabelOwners currentLabels() throws StorageFailure {
+            storage.forget(Section.NOTES);
+            return new LabelOwners(storage, own, keys, router);
+        }
+
         /** Another router may have shown this run's mail. */
         @Override
         public Position index(Position after) throws StorageFailure, Malformed {
@@ -247,6 +257,9 @@ public final class MailStore implements AutoCloseable {
     private final Scratch scratch = new Scratch(
             KeyIndex.KEYS,
             Originals.CHOSEN,
+            Originals.DETACHED,
+            Originals.NAMED,
+            Originals.BY_LABEL,
             KeyIndex.RECORDS,
             ParcelIndex.PARCELS,
             ParcelIndex.BY_STREAM,
@@ -260,6 +273,8 @@ public final class MailStore implements AutoCloseable {
     private final OwnRecords own;
     private final KeyIndex keys;
     private final ParcelIndex parcels;
+    private final Election election;
+    private final long router;
     private final AckSearch search;
     private final @Nullable LogRecovery recovery;
     private final AtomicLong passes = new AtomicLong();
@@ -275,13 +290,21 @@ public final class MailStore implements AutoCloseable {
     private volatile Position warmUpTo = Position.START;
     private volatile long sweptAt;
 
+    /** At a router that has never had the mailbox. */
     public MailStore(Storage storage) {
+        this(storage, Platform.current().random().nextLong());
+    }
+
+    /** @param router a number that is the same for each run at this router, and that no other has */
+    public MailStore(Storage storage, long router) {
+        this.router = router;
         this.storage = storage;
         own = new OwnRecords(() -> Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
         keys = new KeyIndex(storage, scratch, originals);
-        parcels = new ParcelIndex(storage, scratch, keys, own);
+        parcels = new ParcelIndex(storage, scratch, own);
+        election = new Election(storage, originals, keys, this::reloadKeys);
         recovery = storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, originals) : null;
-        search = new AckSearch(storage, parcels, new Everything());
+        search = new AckSearch(storage, parcels, keys, originals, new Everything());
     }
 
     public Storage storage() {
@@ -300,7 +323,7 @@ public final class MailStore implements AutoCloseable {
 
     /** The same, with a clock that runs on while the batch waits for its thread, as the deadlines do. */
     public List<Verdict> store(List<Arrival> arrivals, LongSupplier networkTime, Consumer<StorageFailure> onTrouble) {
-        var intake = new Intake(storage, own, keys, networkTime);
+        var intake = new Intake(storage, own, keys, networkTime, router);
         List<Verdict> verdicts = intake.store(arrivals, onTrouble);
         try {
             for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel);
@@ -360,16 +383,6 @@ public final class MailStore implements AutoCloseable {
                 });
     }
 
-    /** Whether {@link #pinShown} may have work. It does not wait. */
-    public boolean hasShownToPin() {
-        return parcels.hasShownToPin();
-    }
-
-    /** Has later runs show the same copies of the keyed messages that were lately shown, and are not yet acknowledged. */
-    public void pinShown() throws StorageFailure {
-        parcels.pinShown();
-    }
-
     public void onReaderGone() {
         own.keep(false);
     }
@@ -386,49 +399,27 @@ public final class MailStore implements AutoCloseable {
         return new ArrayList<>(labelsFor(passes.get()).owners.labels(limit));
     }
 
-    /** Whether streams of several routers had that label when the reader came, so that it names none. It does not wait. */
-    public boolean isAmbiguous(String label) {
-        Labels known = labels;
-        return known != null && known.owners.isAmbiguous(label);
-    }
-
     /** Whether {@link #remove} has work even without an ack. */
     public boolean hasSpentParcels() throws StorageFailure {
         return !parcels.spent().isEmpty();
     }
 
-    /** Carries out acks: for each stream, up to that {@code seq}, but no further than the {@link Shown#number} given. */
-    public void remove(Map<String, Long> acks, long shownUpTo, long networkTime) throws StorageFailure {
-        checked(() -> {
+    /**
+     * Carries out acks: for each label, up to that {@code seq}.
+     *
+     * @param shownUpTo the highest {@link Shown#number} that readers here have seen
+     */
+    public Map<String, AckResult> remove(Map<String, Long> acks, long shownUpTo, long networkTime)
+            throws StorageFailure {
+
+        return checked(() -> {
             load();
-            var streams = new LinkedHashMap<String, Long>();
-            var shownElsewhere = new HashSet<String>();
-            for (var ack : acks.entrySet()) {
-                Labels readers = labelsFor(0); // They may be the last of a reader whose successor has come.
-                String stream = readers.owners.streamNamed(ack.getKey());
-                readers.owners.onAck(ack.getKey());
-                streams.merge(stream, ack.getValue(), Math::max);
-                if (!readers.shown.reaches(ack.getKey(), ack.getValue())) shownElsewhere.add(stream);
-            }
-            if (!shownElsewhere.isEmpty() && storage.isRemote()) reloadKeys(); // Pins say what was hidden there.
-            search.find(streams);
-            var removal = new Removal(storage, scratch, own, keys, parcels, networkTime);
-            var found = new LinkedHashMap<String, Long>();
-            for (var ack : streams.entrySet()) {
-                boolean isFound = storage.isRemote() && parcels.reaches(ack.getKey(), ack.getValue());
-                if (isFound) found.put(ack.getKey(), ack.getValue());
-                // Another router may have shown it. But an ack with a reader's label may be a late one for an earlier
-                // stream.
-                boolean isNamed = isFound && acks.containsKey(ack.getKey());
-                removal.acknowledge(
-                        ack.getKey(),
-                        ack.getValue(),
-                        isNamed ? Long.MAX_VALUE : shownUpTo,
-                        !shownElsewhere.contains(ack.getKey()));
-            }
+            var removal = new Removal(storage, scratch, own, keys, parcels, election, router, networkTime);
+            Labels reader = labelsFor(0); // They may be the last of a reader whose successor has come.
+            Map<String, AckResult> results =
+                    search.carryOut(acks, new AckSearch.Reader(reader.owners, reader.shown, shownUpTo), removal);
             removal.finish();
-            found.forEach(search::onDone);
-            return true;
+            return results;
         });
     }
 
@@ -507,19 +498,27 @@ public final class MailStore implements AutoCloseable {
         }
     }
 
-    private void reloadKeys() throws StorageFailure, Malformed {
+    private void reloadKeys() throws StorageFailure {
         try (var _ = loading.take()) {
             storage.forget(Section.KEYS);
             keys.load();
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
         }
     }
 
+    /** A note counts only once the keys are there, which say what its ack did not name. */
     private void fetchNotesAndKeys() throws StorageFailure, Malformed {
+        var ofAcks = new ArrayList<Item>();
         storage.forEachPage(Section.NOTES, items -> {
-            for (Item item : items) notes.add(item);
+            for (Item item : items) {
+                if (item.version() == 0) notes.add(item);
+                else ofAcks.add(item);
+            }
         });
         if (recovery != null) recovery.onNotesLoaded();
         keys.load();
+        for (Item item : ofAcks) notes.add(item);
     }
 
     /** As they were when that pass began, or a later one. */
@@ -529,9 +528,7 @@ public final class MailStore implements AutoCloseable {
         try (var _ = loading.take()) {
             known = labels;
             if (known != null && known.pass >= pass) return known;
-            var owners = new LabelOwners(storage, own);
-            if (known != null) owners.follow(known.owners);
-            known = new Labels(pass, owners, new StreamMarks());
+            known = new Labels(pass, new LabelOwners(storage, own, keys, router), new StreamMarks());
             labels = known;
             return known;
         }

@@ -27,6 +27,8 @@ public final class Move {
 
     /** Where the mail goes. */
     public interface Hosts extends Storage {
+        long surelyPast() throws StorageFailure;
+
         /** The epoch up to which the section takes no more records. */
         long floor(Section section) throws StorageFailure;
 
@@ -40,6 +42,7 @@ public final class Move {
     private final Hosts hosts;
     private final Scratch scratch;
     private final NoteIndex noted;
+    private final OwnRecords pinWriter = new OwnRecords(() -> Import.EPOCH);
     private final OwnRecords positions = new OwnRecords(() -> Import.EPOCH);
     /** Another file has moved before, whose reader may have acknowledged whatever else this one has. */
     private boolean mayBeACopy;
@@ -68,7 +71,7 @@ public final class Move {
 
     /** It can be repeated, wherever it was cut short. */
     public static void copy(Storage file, Hosts hosts) throws StorageFailure {
-        try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
+        try (var scratch = new Scratch(MOVED, NoteIndex.NOTES, Originals.CHOSEN)) {
             new Move(hosts, scratch).copy(file);
         }
     }
@@ -148,20 +151,22 @@ public final class Move {
         }
     }
 
-    /** Each of the three writes is durable before the next begins. */
+    /** Each of the writes is durable before the next begins. */
     private void copyParcels(long floor, List<Item> items) throws StorageFailure {
         var notes = new ArrayList<Item>();
         var parcels = new ArrayList<Item>();
+        var pins = new ArrayList<CopyList.Named>();
         var fingerprints = new WireWriter();
         for (Item item : items) {
             Parcel parcel = unmoved(item).orElse(null);
             if (parcel == null) continue;
-            Note note = noted.orBlank(parcel.position(), parcel.label());
+            Note note = noted.orBlank(parcel);
             for (Parcel.Letter letter : parcel.letters()) {
                 if (!note.covers(letter.seq())) fingerprints.bytes(fingerprint(parcel, letter));
             }
             if (note.acknowledged() > 0 || parcel.hasReadersLabel()) notes.add(note.toItem());
             parcels.add(parcel.toItems().getLast());
+            pins.addAll(firstCopiesIn(parcel.at(above(floor, parcel.position()))));
         }
         if (mayBeACopy && !parcels.isEmpty()) {
             hosts.markRestored();
@@ -169,15 +174,35 @@ public final class Move {
         }
         writeAbove(floor, notes);
         writeAbove(floor, parcels);
+        pin(pins);
         byte[] all = fingerprints.toBytes();
         for (int at = 0; at < all.length; at += RECORD_BYTES)
             writeFingerprints(Arrays.copyOfRange(all, at, Math.min(all.length, at + RECORD_BYTES)));
     }
 
+    private List<CopyList.Named> firstCopiesIn(Parcel parcel) throws StorageFailure {
+        var originals = new Originals(scratch);
+        var first = new ArrayList<CopyList.Named>();
+        for (KeyPin copy : parcel.keyed()) {
+            originals.onMet(copy);
+            if (!originals.isOnlyARepeat(copy)) first.add(CopyList.Named.of(copy, parcel, hosts));
+        }
+        return first;
+    }
+
+    /** The file's readers may have been shown these copies, so no resend may take their place. */
+    private void pin(List<CopyList.Named> copies) throws StorageFailure {
+        for (int from = 0; from < copies.size(); from += CopyList.MAX_COPIES) {
+            var list = new CopyList(
+                    CopyList.PINS, 0, copies.subList(from, Math.min(copies.size(), from + CopyList.MAX_COPIES)));
+            hosts.write(List.of(list.toItem(pinWriter.next(hosts.surelyPast()))));
+        }
+    }
+
     /** The parcel without the letters that have moved before, unless all have. It may be asked once for each. */
     private Optional<Parcel> unmoved(Item item) throws StorageFailure {
         Parcel parcel = MailStore.checked(() -> Parcel.of(item));
-        Note note = noted.orBlank(parcel.position(), parcel.label());
+        Note note = noted.orBlank(parcel);
         long lastMoved = lastMoved(parcel, note);
         if (parcel.letters().stream().allMatch(it -> it.seq() <= lastMoved)) return Optional.empty();
         parcel.letters().removeIf(letter -> !note.covers(letter.seq()) && letter.seq() <= lastMoved);

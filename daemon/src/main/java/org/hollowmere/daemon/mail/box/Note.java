@@ -1,9 +1,6 @@
 package org.hollowmere.daemon.mail.box;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
-import java.util.Set;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
@@ -14,35 +11,28 @@ import org.hollowmere.daemon.mail.box.Storage.Section;
  * reader chose its stream's label.
  *
  * @param acknowledged its messages below this number are. It is the record's version, so the furthest note wins.
- * @param spared but for these: repeats that the ack passed over, and that stay until a copy of theirs is acknowledged
  */
-record Note(Position parcel, String label, long acknowledged, Set<Long> spared) {
+record Note(Position parcel, String label, long acknowledged, Asker asker) {
     /** No UTF-8 has it. */
     private static final byte END_OF_LABEL = (byte) 0xff;
-
-    Note(Position parcel, String label) {
-        this(parcel, label, 0, Set.of());
-    }
 
     static Note of(Item item) {
         byte[] body = item.body();
         int length = 0;
         while (length < body.length && body[length] != END_OF_LABEL) length++;
-        var spared = new HashSet<Long>();
-        for (int at = length + 1; at + Long.BYTES <= body.length; at += Long.BYTES)
-            spared.add(ByteBuffer.wrap(body).getLong(at));
+        Asker asker = body.length == length + 1 + Asker.SIZE ? Asker.of(body, length + 1) : Asker.UNKNOWN;
         return new Note(
-                item.name().position(), new String(body, 0, length, StandardCharsets.UTF_8), item.version(), spared);
+                item.name().position(), new String(body, 0, length, StandardCharsets.UTF_8), item.version(), asker);
     }
 
     boolean covers(long seq) {
-        return seq < acknowledged && !spared.contains(seq);
+        return seq < acknowledged;
     }
 
     Item toItem() {
         var body = new WireWriter().bytes(label.getBytes(StandardCharsets.UTF_8));
-        if (!spared.isEmpty()) body.u8(Byte.toUnsignedInt(END_OF_LABEL));
-        spared.stream().sorted().forEach(body::i64);
+        if (!asker.equals(Asker.UNKNOWN))
+            body.u8(Byte.toUnsignedInt(END_OF_LABEL)).bytes(asker.toBytes());
         return new Item(new Name(Section.NOTES, parcel), acknowledged, body.toBytes());
     }
 }

@@ -29,8 +29,8 @@ record NoteIndex(Scratch scratch) {
     }
 
     /** If it has none, one that covers nothing. */
-    Note orBlank(Position parcel, Object label) throws StorageFailure {
-        return on(parcel).orElseGet(() -> new Note(parcel, label.toString()));
+    Note orBlank(Parcel parcel) throws StorageFailure {
+        return on(parcel.position()).orElseGet(parcel::blankNote);
     }
 
     void remove(Position parcel) throws StorageFailure {

@@ -1,14 +1,17 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.daemon.mail.box.Storage.Name;
 import org.hollowmere.daemon.mail.box.Storage.Section;
 import org.hollowmere.store.platform.Platform;
@@ -25,6 +28,10 @@ final class OwnRecords {
 
     private final long writer = Platform.current().random().nextLong();
     private final NavigableSet<Long> unsettled = new TreeSet<>();
+
+    /** Those of the unsettled ones that two hosts have signed for. */
+    private final Set<Long> signed = new HashSet<>();
+
     private final NavigableMap<Long, Parcel> kept = new TreeMap<>();
     /** Bounded by the batches in flight, and as many as one change erases, since nothing new is written then. */
     private final SequencedSet<Name> retracted = new LinkedHashSet<>();
@@ -36,6 +43,7 @@ final class OwnRecords {
 
     private long firstEpoch;
     private long newestParcel;
+    private long lists;
     private long count;
     private long keptBytes;
     private long newestNotKept;
@@ -85,7 +93,25 @@ final class OwnRecords {
         return all;
     }
 
+    /** Returns the {@link SignedList}s that must be written before those parcels have their receipts. */
+    synchronized List<Item> onSigned(List<Position> parcels) {
+        parcels.forEach(parcel -> signed.add(parcel.count()));
+        var doubtful = new TreeSet<>(unsettled);
+        doubtful.removeAll(signed);
+        retracted.forEach(name -> doubtful.add(name.position().count()));
+        long upTo = count;
+        while (doubtful.remove(upTo)) upTo--;
+        var list = new SignedList(upTo, doubtful);
+        lists++;
+        return parcels.stream()
+                .map(SignedList::nameFor)
+                .distinct()
+                .map(name -> new Item(name, lists, list.body()))
+                .toList();
+    }
+
     synchronized void onConfirmed(Parcel parcel) {
+        signed.remove(parcel.position().count());
         unsettled.remove(parcel.position().count());
         kept.put(parcel.position().count(), parcel);
         keptBytes += parcel.size();
@@ -93,6 +119,7 @@ final class OwnRecords {
     }
 
     synchronized void onFailed(Parcel parcel, boolean mayBeWritten) {
+        signed.remove(parcel.position().count());
         if (mayBeWritten) parcel.toItems().forEach(item -> retracted.add(item.name()));
         unsettled.remove(parcel.position().count());
     }

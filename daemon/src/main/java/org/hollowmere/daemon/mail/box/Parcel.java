@@ -30,6 +30,7 @@ record Parcel(
 
     private static final int VERSION = 1;
     private static final int VERSION_WITH_ATTEMPT = 2;
+    private static final int VERSION_WITH_ASKER = 3;
     private static final int BYTES_ON_DISK = 8 << 10;
 
     /** @param digest of its key, or empty */
@@ -41,31 +42,44 @@ record Parcel(
      * @param deadline by the network's time. It has had no receipt after that.
      * @param settledUpTo each of its writer's parcels up to this count is on two hosts, or void, or was never written
      */
-    record Attempt(long deadline, long settledUpTo) {}
+    record Attempt(long deadline, long settledUpTo, Asker asker) {}
 
     /** With no letters yet. */
     Parcel(Position position, Object label, Address from, long storedAt) {
         this(position, label, from, storedAt, new ArrayList<>(), null);
     }
 
+    Parcel at(Position other) {
+        return new Parcel(other, label, from, storedAt, letters, attempt);
+    }
+
     Parcel with(Attempt first) {
         return new Parcel(position, label, from, storedAt, letters, first);
     }
 
+    Asker asker() {
+        return attempt == null ? Asker.UNKNOWN : attempt.asker;
+    }
+
+    Note blankNote() {
+        return new Note(position, label.toString(), 0, asker());
+    }
+
     /** Its record, after its note if it needs one from the start. */
     List<Item> toItems() {
-        var out = new WireWriter(size())
-                .u8(attempt == null ? VERSION : VERSION_WITH_ATTEMPT)
-                .flag(label instanceof Long);
+        boolean hasAsker = !asker().equals(Asker.UNKNOWN);
+        int version = hasAsker ? VERSION_WITH_ASKER : VERSION_WITH_ATTEMPT;
+        var out = new WireWriter(size()).u8(attempt == null ? VERSION : version).flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
         if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
+        if (hasAsker) out.bytes(asker().toBytes());
         for (Letter letter : letters) {
             out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
             out.u32(letter.data.length).bytes(letter.data);
         }
         var items = new ArrayList<Item>();
-        if (hasReadersLabel()) items.add(new Note(position, label.toString()).toItem());
+        if (hasReadersLabel()) items.add(blankNote().toItem());
         items.add(new Item(new Name(Section.PARCELS, position), 0, out.toBytes()));
         return items;
     }
@@ -96,7 +110,7 @@ record Parcel(
 
     /** A little more than its length as bytes. */
     int size() {
-        return (attempt == null ? 64 : 80)
+        return (attempt == null ? 64 : 96)
                 + 3 * label.toString().length()
                 + letters.stream()
                         .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
@@ -105,11 +119,16 @@ record Parcel(
 
     static Parcel of(Item item) throws Malformed {
         var in = new WireReader(item.body());
-        int version = Encoding.version(in, VERSION, VERSION_WITH_ATTEMPT);
+        int version = Encoding.version(in, VERSION, VERSION_WITH_ASKER);
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
         Address from = new Address(in.bytes(Address.SIZE));
         long storedAt = in.i64();
-        Attempt attempt = version == VERSION ? null : new Attempt(in.i64(), in.i64());
+        Attempt attempt = version == VERSION
+                ? null
+                : new Attempt(
+                        in.i64(),
+                        in.i64(),
+                        version == VERSION_WITH_ASKER ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN);
         if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
         var letters = new ArrayList<Letter>();
         do

@@ -2,12 +2,8 @@ package org.hollowmere.daemon.mail.box;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.OptionalLong;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
@@ -17,7 +13,7 @@ final class ParcelIndex {
     static final String PARCELS = """
             CREATE TABLE parcels (
                 id INTEGER PRIMARY KEY, position BLOB UNIQUE, stream TEXT, label TEXT, first INTEGER, end INTEGER,
-                unkeyed_end INTEGER, number INTEGER, stored_at INTEGER, keyed BLOB, pass INTEGER, spent INTEGER)""";
+                unkeyed_end INTEGER, number INTEGER, stored_at INTEGER, keyed BLOB, pass INTEGER, spent INTEGER, asker BLOB)""";
     static final String BY_STREAM = "CREATE INDEX by_stream ON parcels (stream, id)";
     static final String SPENT = "CREATE INDEX spent ON parcels (id) WHERE spent";
 
@@ -35,7 +31,7 @@ final class ParcelIndex {
     private static final int REMEMBERED_ERASURES = 16_384;
 
     private static final String ROWS =
-            "SELECT position, id, label, first, end, unkeyed_end, number, keyed FROM parcels WHERE ";
+            "SELECT position, id, label, first, end, unkeyed_end, number, keyed, stream, asker FROM parcels WHERE ";
 
     /**
      * @param end one more than its last {@code seq}
@@ -51,36 +47,27 @@ final class ParcelIndex {
             long end,
             long unkeyedEnd,
             long number,
-            byte[] keyed) {}
-
-    /**
-     * What says that no reader at another router has been shown a message before this one came.
-     *
-     * @param isNew whether it was stored since
-     * @param hasMetOldMail whether every older copy of it would be known by now
-     */
-    record Novelty(boolean isNew, boolean hasMetOldMail) {}
+            byte[] keyed,
+            String stream,
+            Asker asker) {}
 
     private final Storage storage;
     private final Scratch scratch;
-    private final KeyIndex keys;
+
     private final Originals originals;
     private final NoteIndex notes;
     private final OwnRecords own;
     /** Two threads read and one removes, and each must see what the others have chosen or erased. */
     private final Turns turns = new Turns();
 
-    /** The keyed messages that have lately been shown. */
-    private final BlockingQueue<KeyPin> toPin = new LinkedBlockingQueue<>(KeyPin.MAX_PER_RECORD);
-
     private long nextNumber = 1;
     private long erasures;
     private volatile boolean hasHadGap;
 
-    ParcelIndex(Storage storage, Scratch scratch, KeyIndex keys, OwnRecords own) {
+    ParcelIndex(Storage storage, Scratch scratch, OwnRecords own) {
         this.storage = storage;
         this.scratch = scratch;
-        this.keys = keys;
+
         this.own = own;
         originals = new Originals(scratch);
         notes = new NoteIndex(scratch);
@@ -90,19 +77,19 @@ final class ParcelIndex {
         return Position.read(new WireReader(row.getBytes(1)));
     }
 
-    /** For an ack to find. A file has no pins, so there every run must choose the first copy of a message. */
+    /** For an ack to find. */
     void add(Parcel parcel) throws StorageFailure {
-        var _ = add(parcel, 0, new Novelty(false, false));
-        if (!storage.isRemote()) for (KeyPin copy : parcel.keyed()) originals.choose(copy, 0, _ -> true);
+        if (add(parcel, 0, false)) for (KeyPin copy : parcel.keyed()) originals.onMet(copy);
     }
 
-    /** Returns the messages that this pass has yet to show. Pass 0 shows none. A parcel keeps the mark of the latest reader's. */
-    List<Shown> add(Parcel parcel, long pass, Novelty novelty) throws StorageFailure {
+    /** False if that pass has met it before. A parcel keeps the mark of the latest reader's. */
+    boolean add(Parcel parcel, long pass, boolean isNew) throws StorageFailure {
         Position position = parcel.position();
         try (var _ = turns.take()) {
-            if (hasMet(position, pass)) return List.of();
-            if (!hasMet(position, 0)) insert(parcel, own.has(position) || novelty.isNew ? number(parcel) : 0);
-            return pass == 0 ? List.of() : show(parcel, pass, novelty);
+            if (hasMet(position, pass)) return false;
+            if (!hasMet(position, 0)) insert(parcel, own.has(position) || isNew ? number(parcel) : 0);
+            scratch.update("UPDATE parcels SET pass = ? WHERE position = ?", pass, position);
+            return true;
         }
     }
 
@@ -112,16 +99,24 @@ final class ParcelIndex {
                 || wasErased(parcel);
     }
 
-    boolean hasShownToPin() {
-        return !toPin.isEmpty();
+    boolean isStored(Position parcel, long pass) throws StorageFailure {
+        return hasMet(parcel, pass) || (!own.hidden().contains(parcel) && storage.holds(parcel));
     }
 
-    void pinShown() throws StorageFailure {
-        var unpinned = new ArrayList<KeyPin>();
-        var shown = new ArrayList<KeyPin>();
-        toPin.drainTo(shown);
-        for (KeyPin copy : shown) if (!keys.isAcknowledged(copy) && !originals.isPinned(copy)) unpinned.add(copy);
-        keys.pin(unpinned);
+    /** That of its first letter, as in {@link Shown}, unless it has been erased. */
+    OptionalLong numberOf(Position parcel) throws StorageFailure {
+        return scratch.query("SELECT number FROM parcels WHERE position = ?", row -> row.getLong(1), parcel).stream()
+                .mapToLong(it -> it)
+                .findAny();
+    }
+
+    /** @param repeats the digests of its messages that wait for an ack of their key */
+    void onRead(Parcel parcel, long pass, boolean hasShown, List<byte[]> repeats) throws StorageFailure {
+        // Its erasure would hide the gap from later readers, so it waits for the ack of its successor.
+        if (!hasShown && hasGap(parcel.label().toString(), pass)) return;
+        for (byte[] digest : repeats) scratch.update("REPLACE INTO repeats VALUES (?, ?)", digest, parcel.position());
+        if (!hasShown && repeats.isEmpty())
+            scratch.update("UPDATE parcels SET spent = 1 WHERE position = ?", parcel.position());
     }
 
     void onGap(String stream, long pass) throws StorageFailure {
@@ -180,7 +175,7 @@ final class ParcelIndex {
     private void insert(Parcel parcel, long number) throws StorageFailure {
         List<Parcel.Letter> letters = parcel.letters();
         scratch.update(
-                "INSERT INTO parcels VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0)",
+                "INSERT INTO parcels VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?)",
                 parcel.position(),
                 LabelOwners.streamOf(parcel, storage),
                 parcel.label().toString(),
@@ -193,56 +188,8 @@ final class ParcelIndex {
                         .orElse(0),
                 number,
                 parcel.storedAt(),
-                KeyPin.toBytes(parcel.keyed()));
-    }
-
-    private List<Shown> show(Parcel parcel, long pass, Novelty novelty) throws StorageFailure {
-        Position position = parcel.position();
-        long first = parcel.letters().getFirst().seq();
-        long number = scratch.number("SELECT number FROM parcels WHERE position = ?", position);
-        Note note = notes.orBlank(position, parcel.label());
-        var shown = new ArrayList<Shown>();
-        var unpinned = new ArrayList<KeyPin>();
-        var asked = new HashMap<Position, Boolean>();
-        var repeats = new ArrayList<byte[]>();
-        for (Parcel.Letter letter : parcel.letters()) {
-            boolean isNew = novelty.isNew;
-            if (letter.digest().length > 0) {
-                KeyPin copy = KeyPin.of(parcel, letter);
-                if (keys.isAcknowledged(copy)) continue;
-                KeyPin original = originals.choose(copy, pass, other -> isStored(other, pass, asked));
-                if (!original.isSameCopy(copy) && !note.covers(letter.seq())) {
-                    if (!originals.isPinned(original)) unpinned.add(original);
-                    repeats.add(letter.digest());
-                    continue;
-                }
-                if (storage.isRemote() && !note.covers(letter.seq())) toPin.offer(copy);
-                isNew = isNew && novelty.hasMetOldMail && !originals.hasRival(copy);
-            }
-            if (note.covers(letter.seq())) continue;
-            var message = new StoredMessage(parcel.label(), letter.seq(), parcel.from(), letter.data());
-            shown.add(
-                    new Shown(message, number == 0 ? 0 : number + letter.seq() - first, storage.isRemote() && !isNew));
-        }
-        keys.pin(unpinned); // Before a reader sees what follows a repeat, and acknowledges that to another run.
-        // Its erasure would hide the gap from later readers, so it waits for the ack of its successor.
-        boolean marksGap = shown.isEmpty() && hasGap(parcel.label().toString(), pass);
-        if (!marksGap)
-            for (byte[] digest : repeats) scratch.update("REPLACE INTO repeats VALUES (?, ?)", digest, position);
-        scratch.update(
-                "UPDATE parcels SET pass = ?, spent = spent OR ? WHERE position = ?",
-                pass,
-                shown.isEmpty() && repeats.isEmpty() && !marksGap,
-                position);
-        return shown;
-    }
-
-    private boolean isStored(Position parcel, long pass, Map<Position, Boolean> asked) throws StorageFailure {
-        Boolean isStored = asked.get(parcel);
-        if (isStored == null)
-            isStored = hasMet(parcel, pass) || (!own.hidden().contains(parcel) && storage.holds(parcel));
-        asked.put(parcel, isStored);
-        return isStored;
+                KeyPin.toBytes(parcel.keyed()),
+                parcel.asker().toBytes());
     }
 
     private void rememberErasure(Position parcel) throws StorageFailure {
@@ -276,7 +223,9 @@ final class ParcelIndex {
                         row.getLong(5),
                         row.getLong(6),
                         row.getLong(7),
-                        Scratch.bytes(row, 8)),
+                        Scratch.bytes(row, 8),
+                        row.getString(9),
+                        Asker.of(row.getBytes(10), 0)),
                 values);
     }
 }

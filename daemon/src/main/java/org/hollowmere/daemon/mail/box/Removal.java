@@ -1,10 +1,12 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.ParcelIndex.Row;
 import org.hollowmere.daemon.mail.box.Storage.Item;
@@ -28,13 +30,28 @@ final class Removal {
     private final ParcelIndex parcels;
     private final NoteIndex noted;
     private final Originals originals;
-    private final long networkTime;
+    private final Election election;
+    private final long router;
+    private long networkTime;
     private final Set<Position> covered = new LinkedHashSet<>();
     private final List<Name> names = new ArrayList<>();
     private final List<Item> notes = new ArrayList<>();
     private final List<KeyPin> acknowledged = new ArrayList<>();
 
-    Removal(Storage storage, Scratch scratch, OwnRecords own, KeyIndex keys, ParcelIndex parcels, long networkTime) {
+    private final List<KeyPin> passedOver = new ArrayList<>();
+    private final Map<String, LabelUse> labelUses = new LinkedHashMap<>();
+
+    Removal(
+            Storage storage,
+            Scratch scratch,
+            OwnRecords own,
+            KeyIndex keys,
+            ParcelIndex parcels,
+            Election election,
+            long router,
+            long networkTime) {
+        this.election = election;
+        this.router = router;
         this.storage = storage;
         this.own = own;
         this.keys = keys;
@@ -44,10 +61,9 @@ final class Removal {
         originals = new Originals(scratch);
     }
 
-    /** Messages after {@code shownUpTo} are kept, since no reader has seen them.
-     *
-     * @param wasShownHere whether the reader has been shown that message on this connection */
-    void acknowledge(String stream, long seq, long shownUpTo, boolean wasShownHere) throws StorageFailure, Malformed {
+    /** Messages after {@code shownUpTo} are kept, since no reader has seen them. False if it names nothing. */
+    boolean acknowledge(String stream, long seq, long shownUpTo) throws StorageFailure, Malformed {
+        boolean hasNamed = false;
         for (List<Row> rows = parcels.of(stream, 0);
                 !rows.isEmpty();
                 rows = parcels.of(stream, rows.getLast().id())) {
@@ -55,74 +71,74 @@ final class Removal {
                 long last = row.number() == 0
                         ? seq
                         : Math.min(seq, row.first() + Math.min(shownUpTo - row.number(), Integer.MAX_VALUE));
-                if (last < row.first()) return;
-                settle(row, last, wasShownHere);
-                if (last < row.end()) return; // Mail of an early release may have a later stream under the same label.
+                if (last < row.first()) return hasNamed;
+                hasNamed = true;
+                settle(row, last);
+                if (last < row.end())
+                    return true; // Mail of an early release may have a later stream under the same label.
             }
         }
+        return hasNamed;
+    }
+
+    /** Of a copy that is detached from its stream, or no longer stored. */
+    void acknowledge(KeyPin copy) throws StorageFailure, Malformed {
+        if (!keys.isAcknowledged(copy)) acknowledged.add(copy);
+        if (acknowledged.size() >= STEP_KEYS) step();
     }
 
     /** Also erases the parcels that have nothing left to keep. */
     void finish() throws StorageFailure, Malformed {
         step();
         for (List<Row> rows = parcels.spent(); !rows.isEmpty(); rows = parcels.spent()) {
-            for (Row row : rows) settle(row, NO_ACK, false);
+            for (Row row : rows) settle(row, NO_ACK);
             step();
         }
     }
 
-    private void settle(Row row, long last, boolean wasShownHere) throws StorageFailure, Malformed {
-        Note before = noted.orBlank(row.position(), row.label());
-        long upTo = Math.max(before.acknowledged(), Math.min(last, row.end() - 1) + 1);
+    private void settle(Row row, long last) throws StorageFailure, Malformed {
+        long before = noted.on(row.position()).map(Note::acknowledged).orElse(0L);
+        long upTo = Math.max(before, Math.min(last, row.end() - 1) + 1);
         boolean isNeeded = row.unkeyedEnd() > upTo;
-        var spared = new HashSet<Long>();
         for (KeyPin copy : KeyPin.parse(row.keyed())) {
             if (isNeeded && copy.seq() >= upTo) break;
             if (keys.isAcknowledged(copy)) continue;
-            if (isNamed(copy, last, wasShownHere, before)) {
-                acknowledged.add(copy);
-            } else if (!before.covers(copy.seq())) {
+            if (copy.seq() >= upTo || (copy.seq() != last && originals.isDetached(copy))) {
                 isNeeded = true;
-                if (copy.seq() < upTo) spared.add(copy.seq());
+            } else if (copy.seq() == last || !originals.isOnlyARepeat(copy)) {
+                acknowledged.add(copy);
+            } else if (copy.seq() >= before
+                    && storage.isRemote()) { // A file, or an earlier release, hid it without a record.
+                passedOver.add(copy);
+                isNeeded = true;
             }
         }
         if (!isNeeded) erase(row);
         else if (last == NO_ACK) parcels.onNotSpent(row.position());
-        else if (upTo > before.acknowledged()) notes.add(new Note(row.position(), row.label(), upTo, spared).toItem());
+        else if (upTo > before) notes.add(new Note(row.position(), row.label(), upTo, row.asker()).toItem());
         if (names.size() > Storage.MAX_RECORDS - 2 || notes.size() >= STEP_NOTES || acknowledged.size() >= STEP_KEYS)
             step();
-    }
-
-    /** An ack names its own message, and those before it that cannot have been hidden from its reader. */
-    private boolean isNamed(KeyPin copy, long last, boolean wasShownHere, Note before) throws StorageFailure {
-        if (copy.seq() == last) return true;
-        if (copy.seq() > last && !before.covers(copy.seq())) return false;
-        return (wasShownHere && originals.wasShown(copy))
-                || !(before.spared().contains(copy.seq()) || originals.hasRival(copy));
     }
 
     private void erase(Row row) throws StorageFailure {
         if (!covered.add(row.position())) return;
         names.add(new Name(Section.PARCELS, row.position()));
+        if (storage.isRemote() && !StreamLabels.isRouters(row.label()))
+            labelUses.put(row.stream(), LabelUse.of(row.label(), row.stream(), router, networkTime));
         if (!StreamLabels.isRouters(row.label()) || noted.on(row.position()).isPresent())
             names.add(new Name(Section.NOTES, row.position()));
     }
 
     /** Keys are durable before their messages are erased. */
     private void step() throws StorageFailure, Malformed {
-        var records = new ArrayList<Item>();
-        for (boolean isInDrop : List.of(false, true)) {
-            List<MessageKey> some = acknowledged.stream()
-                    .filter(it -> it.parcel().isInDrop() == isInDrop)
-                    .map(KeyPin::key)
-                    .toList();
-            if (some.isEmpty()) continue;
-            long version = isInDrop ? MessageKey.DROP_RECORD_VERSION : 0;
-            records.add(new Item(new Name(Section.KEYS, own.next(networkTime)), version, MessageKey.toBytes(some)));
-        }
-        var items = new ArrayList<>(records);
-        items.addAll(notes);
-        if (!items.isEmpty()) storage.write(items);
+        election.detach(passedOver);
+        List<Item> records;
+        do {
+            records = recordsOfKeys();
+            var items = new ArrayList<>(records);
+            items.addAll(notes);
+            if (!items.isEmpty()) storage.write(items);
+        } while (!records.isEmpty() && isOverlooked(records.getFirst()));
         for (Item record : records) keys.add(record);
         for (Item note : notes) noted.add(note);
         for (KeyPin copy : acknowledged) parcels.onAcknowledged(copy.key());
@@ -132,5 +148,30 @@ final class Removal {
         names.clear();
         notes.clear();
         acknowledged.clear();
+        passedOver.clear();
+        labelUses.clear();
+    }
+
+    private boolean isOverlooked(Item record) throws StorageFailure {
+        if (!(storage instanceof Election.Hosts hosts)) return false;
+        networkTime = Math.max(networkTime, hosts.surelyPast());
+        return KeyIndex.isOverlooked(record.name().position(), networkTime);
+    }
+
+    private List<Item> recordsOfKeys() {
+        var byVersion = new TreeMap<Long, List<MessageKey>>();
+        for (KeyPin copy : acknowledged)
+            byVersion
+                    .computeIfAbsent(
+                            copy.parcel().isInDrop() ? MessageKey.DROP_RECORD_VERSION : 0, _ -> new ArrayList<>())
+                    .add(copy.key());
+        if (!labelUses.isEmpty())
+            byVersion.put(
+                    LabelUse.RECORD_VERSION,
+                    labelUses.values().stream().map(LabelUse::key).toList());
+        var records = new ArrayList<Item>();
+        byVersion.forEach((version, some) -> records.add(
+                new Item(new Name(Section.KEYS, own.next(networkTime)), version, MessageKey.toBytes(some))));
+        return records;
     }
 }

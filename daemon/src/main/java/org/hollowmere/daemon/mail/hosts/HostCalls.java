@@ -148,6 +148,14 @@ final class HostCalls implements AutoCloseable {
         return scan(shortCalls, new Request.Scan(credential, box, after, SHORT_PAGE_BYTES, true));
     }
 
+    /** The same, and the third host is given some time too. */
+    Slice peekAtAll(Tag box, Optional<RecordId> after) throws StorageFailure {
+        var request = new Request.Scan(NO_CREDENTIAL, box, after, SHORT_PAGE_BYTES, true);
+        Slice slice = call(wait -> longReads.scan(request, Patience.all(wait.limit())), patience.multipliedBy(4));
+        confirm(slice.quorum());
+        return slice;
+    }
+
     /** Pages start short, and grow while they come quickly. Once a page or the first call has shown who answers, only one host sends bodies. */
     Slice scan(Tag box, Optional<RecordId> after) throws StorageFailure {
         return scan(box, NO_CREDENTIAL, after);
@@ -195,8 +203,12 @@ final class HostCalls implements AutoCloseable {
         return call(
                 _ -> isShort(entries)
                         ? shortWrites.write(entries, credential, limit)
-                        : longWrites.write(entries, credential, shortWrites.patience(limit)),
+                        : longWrites.write(entries, credential, shortWrites.patience(limit, credential)),
                 limit);
+    }
+
+    Receipts writeToAll(List<Entry> entries) throws StorageFailure {
+        return writeToAll(entries, NO_CREDENTIAL, patience.multipliedBy(isShort(entries) ? 1 : 4));
     }
 
     Receipts writeToAll(List<Entry> entries, byte[] credential, Duration limit) throws StorageFailure {
@@ -250,11 +262,14 @@ final class HostCalls implements AutoCloseable {
         return found.holders() >= slice.quorum().standings().size() + catchingUp;
     }
 
+    /** The highest version that any host shows. */
+    Optional<Entry> getHighest(RecordId id) throws StorageFailure {
+        return call(wait -> longReads.get(id, Patience.all(wait.limit())), patience);
+    }
+
     /** Fails unless some host shows it. */
     void requireTombstone(RecordId id) throws StorageFailure {
-        if (call(wait -> longReads.get(id, Patience.all(wait.limit())), patience)
-                .filter(Entry::isTombstone)
-                .isEmpty()) throw failure(Refusal.Reason.UNREACHABLE);
+        if (getHighest(id).filter(Entry::isTombstone).isEmpty()) throw failure(Refusal.Reason.UNREACHABLE);
     }
 
     /** Fails unless two of them serve. */

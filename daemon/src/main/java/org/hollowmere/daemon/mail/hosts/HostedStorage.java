@@ -13,13 +13,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.mail.box.Continuity;
+import org.hollowmere.daemon.mail.box.Election;
 import org.hollowmere.daemon.mail.box.LogRecovery;
 import org.hollowmere.daemon.mail.box.Move;
 import org.hollowmere.daemon.mail.box.Position;
@@ -28,10 +32,13 @@ import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Index;
+import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
@@ -42,11 +49,16 @@ import org.hollowmere.store.rpc.RpcTransport;
 import org.jspecify.annotations.Nullable;
 
 /** A mailbox's records, sealed, on a group of hosts. Nothing counts until two hosts that serve have said so. */
-public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
-    private static final List<Section> SECTIONS = List.of(Section.NOTES, Section.KEYS, Section.PARCELS);
+public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Election.Hosts {
+    private static final List<Section> SECTIONS = List.of(Section.NOTES, Section.KEYS, Section.PARCELS, Section.OWN);
 
     /** Its version is when a restored file last moved here. It comes with the notes, and no floor reaches it. */
     private static final Name RESTORED = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 1));
+
+    @FunctionalInterface
+    private interface Scanner {
+        Slice scan(Optional<RecordId> after) throws StorageFailure;
+    }
 
     private final HostCalls hosts;
     private final HostedDrop drop;
@@ -57,6 +69,10 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     private final AtomicLong newestEpoch = new AtomicLong();
     private final AtomicLong restoredAt = new AtomicLong();
     private final AtomicLong beforeListing = new AtomicLong();
+
+    /** The hosts that have answered for each page of keys since a ballot was last written. */
+    private final Set<Set<Address>> listersOfKeys = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable Item closing;
 
     /**
@@ -157,6 +173,65 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     }
 
     @Override
+    public LogRecovery.Survey survey(Section section, Position after) throws StorageFailure {
+        var isOfAll = new AtomicBoolean(true);
+        Page page = fetch(section, after, from -> {
+            Slice slice = hosts.peekAtAll(sealer.box(section), from);
+            if (slice.quorum().assurance() != Assurance.ALL) isOfAll.set(false);
+            return slice;
+        });
+        return new LogRecovery.Survey(page, isOfAll.get());
+    }
+
+    /** A host that lists before it has the ballot may yet take a lower one's pins, so its listing does not count. */
+    @Override
+    public long prepare(long ballot, Reading keys) throws StorageFailure {
+        List<Entry> record = List.of(ballotRecord(ballot));
+        Receipts receipts = hosts.write(record);
+        var promised = new HashSet<Address>();
+        for (int tries = 0; tries < Seating.SEATS; tries++) {
+            if (tries > 0) receipts = hosts.writeToAll(record);
+            hosts.confirm(receipts.took(record));
+            long highest = highestBallot(ballot, receipts, record);
+            if (highest > ballot) return highest;
+            promised.addAll(receipts.took(record).standings().keySet());
+            listersOfKeys.clear();
+            keys.run();
+            if (listersOfKeys.stream()
+                    .allMatch(it -> it.stream().filter(promised::contains).count() > 1)) return ballot;
+        }
+        throw HostCalls.failure(receipts.took(record).whyNot().reason());
+    }
+
+    @Override
+    public long writeUnder(long ballot, Item record) throws StorageFailure {
+        List<Entry> records = List.of(sealer.seal(record), ballotRecord(ballot));
+        Receipts receipts = hosts.write(records);
+        hosts.confirm(receipts.took(records));
+        remember(List.of(record));
+        return highestBallot(ballot, receipts, records);
+    }
+
+    private Entry ballotRecord(long ballot) {
+        return sealer.seal(new Item(MailFormat.BALLOT, ballot, new byte[0]));
+    }
+
+    /** The ballot is the last of the records. A host that claims a higher one must show it, or the third host is asked. */
+    private long highestBallot(long ballot, Receipts receipts, List<Entry> records) throws StorageFailure {
+        if (withoutHigher(ballot, receipts, records).assurance().isAtLeast(Assurance.CONFIRMED)) return ballot;
+        long shown =
+                hosts.getHighest(records.getLast().id()).map(Entry::version).orElse(ballot);
+        if (shown > ballot) return shown;
+        hosts.confirm(withoutHigher(ballot, hosts.writeToAll(records), records));
+        return ballot;
+    }
+
+    private static Quorum withoutHigher(long ballot, Receipts receipts, List<Entry> records) {
+        return new Receipts(receipts.took(records), receipts.holdings())
+                .where(records.size() - 1, it -> it.version() == ballot);
+    }
+
+    @Override
     public long newestEpoch() {
         return newestEpoch.get();
     }
@@ -220,9 +295,16 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
         cache(section).clear();
     }
 
-    /** It takes all its time, since the line may only be slow. A {@link #probe} tells whether the hosts are there. */
     @Override
     public Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime)
+            throws StorageFailure {
+        return append(items, deadlines, networkTime, _ -> {});
+    }
+
+    /** It takes all its time, since the line may only be slow. A {@link #probe} tells whether the hosts are there. */
+    @Override
+    public Map<Position, StorageFailure> append(
+            List<Item> items, Map<Position, Deadline> deadlines, long networkTime, Consumer<Position> onlyOnTwo)
             throws StorageFailure {
         var credential = new WireWriter();
         long longest = 0;
@@ -243,7 +325,8 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
             Name last = items.get(to - 1).name();
             if (last.section() != Section.PARCELS) continue;
             try {
-                confirmWhole(entries.subList(from, to), receipts.between(from, to));
+                if (confirmWhole(entries.subList(from, to), receipts.between(from, to)) != Assurance.ALL)
+                    onlyOnTwo.accept(last.position());
                 remember(items.subList(from, to));
             } catch (StorageFailure e) {
                 boolean isLate = e.kind() == Kind.UNAVAILABLE && Futures.hasPassed(limit, startedAt);
@@ -280,7 +363,10 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
 
     @Override
     public boolean holds(Position parcel) throws StorageFailure {
-        return parcel.isInDrop() ? drop.holds(parcel) : Move.Hosts.super.holds(parcel);
+        if (parcel.isInDrop()) return drop.holds(parcel);
+        // Another router may have stored it since the cache was filled.
+        Page page = fetch(Section.PARCELS, parcel.withCount(parcel.count() - 1));
+        return page.items().stream().anyMatch(it -> it.name().position().equals(parcel));
     }
 
     @Override
@@ -309,18 +395,29 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     }
 
     private Page fetch(Section section, Position after) throws StorageFailure {
+        // A reader's `open` waits for the notes, which are mostly few.
+        return fetch(
+                section,
+                after,
+                from -> section == Section.NOTES && after.equals(Position.START)
+                        ? hosts.peek(sealer.box(section), HostCalls.NO_CREDENTIAL, from)
+                        : hosts.scan(sealer.box(section), from));
+    }
+
+    private Page fetch(Section section, Position after, Scanner scanner) throws StorageFailure {
         Optional<RecordId> from = Optional.of(sealer.id(new Name(section, after)));
         RecordId restored = sealer.id(RESTORED);
+        RecordId ballot = sealer.id(MailFormat.BALLOT);
         RecordId closed = sealer.id(MailFormat.CLOSING);
         if (section == Section.PARCELS && beforeListing.get() == 0) beforeListing.compareAndSet(0, surelyPast());
         var items = new ArrayList<Item>();
         while (items.isEmpty() && from.isPresent()) {
-            // A reader's `open` waits for the notes, which are mostly few.
-            Slice slice = section == Section.NOTES && after.equals(Position.START)
-                    ? hosts.peek(sealer.box(section), HostCalls.NO_CREDENTIAL, from)
-                    : hosts.scan(sealer.box(section), from);
+            Slice slice = scanner.scan(from);
+            if (section == Section.KEYS)
+                listersOfKeys.add(Set.copyOf(slice.quorum().standings().keySet()));
             Set<RecordId> erased = repair(slice);
             for (Found found : slice.found()) {
+                if (found.entry().id().equals(ballot)) continue;
                 boolean isVoid = section == Section.PARCELS && found.entry().version() == VOID;
                 if (found.entry().id().equals(restored))
                     restoredAt.accumulateAndGet(found.entry().version(), Math::max);
@@ -335,14 +432,18 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     /** A floor stops below the oldest record that is left, so it erases only tombstones, and what an old disk brings back. */
     @Override
     public void compact(long networkTime) throws StorageFailure {
-        long ofParcels = floorBelow(Section.PARCELS, networkTime);
+        LogRecovery.Survey parcels = survey(Section.PARCELS, Position.START);
+        if (!parcels.isOfAll()) return; // The silent host may have the only honest copy of a parcel.
+        long ofParcels = floorBelow(parcels.page(), networkTime);
         Map<Section, Long> floors = Map.of(
                 Section.PARCELS,
+                ofParcels,
+                Section.OWN,
                 ofParcels,
                 Section.NOTES,
                 drop.oldestOr(1000 * ofParcels) / 1000,
                 Section.KEYS,
-                floorBelow(Section.KEYS, networkTime));
+                floorBelow(fetch(Section.KEYS, Position.START), networkTime));
         for (RecordType type : List.of(RecordType.FLOOR, RecordType.FLOOR_OF_TOMBSTONES)) {
             put(SECTIONS.stream()
                     .map(section ->
@@ -358,8 +459,8 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
         hangUp.run();
     }
 
-    private long floorBelow(Section section, long networkTime) throws StorageFailure {
-        List<Item> oldest = fetch(section, Position.START).items();
+    private static long floorBelow(Page first, long networkTime) {
+        List<Item> oldest = first.items();
         long seconds = Math.max(0, networkTime / 1000);
         return oldest.isEmpty()
                 ? seconds
@@ -396,14 +497,16 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts {
     }
 
     /** A host that calls new mail deleted, as one does below a floor, has not stored it. */
-    private void confirmWhole(List<Entry> entries, Receipts receipts) throws StorageFailure {
+    private Assurance confirmWhole(List<Entry> entries, Receipts receipts) throws StorageFailure {
         var held = receipts.holdings();
         try {
-            hosts.confirm(receipts.took(entries)
+            Quorum signers = receipts.took(entries)
                     .without(host -> held.getOrDefault(host, List.of()).stream()
                             .filter(Holding::isDeleted)
                             .findAny()
-                            .map(_ -> Refusal.of(Refusal.Reason.NOT_HELD))));
+                            .map(_ -> Refusal.of(Refusal.Reason.NOT_HELD)));
+            hosts.confirm(signers);
+            return signers.assurance();
         } catch (StorageFailure e) {
             // A flood at a full mailbox must not leave a tombstone for each message.
             boolean isRefused = held.size() > 1

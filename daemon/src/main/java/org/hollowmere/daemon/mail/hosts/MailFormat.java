@@ -40,6 +40,9 @@ public final class MailFormat implements Format {
     /** The record of a {@link LogRecovery}. Its version is a time. It comes with the notes, and no floor reaches it. */
     static final Name CLOSING = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 2));
 
+    /** Its version is the highest ballot of an {@code Election}. It comes with the notes too. */
+    static final Name BALLOT = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 3));
+
     /** The {@link Entry#kind}s. */
     enum RecordType {
         SEALED,
@@ -173,7 +176,7 @@ public final class MailFormat implements Format {
 
     /** Of a verified, sealed record. */
     static boolean hasPins(Entry entry) {
-        return entry.version() == 1 && isIn(Section.KEYS, entry);
+        return (entry.version() == 1 || entry.version() == 3) && isIn(Section.KEYS, entry);
     }
 
     private static boolean isIn(Section section, Entry entry) {

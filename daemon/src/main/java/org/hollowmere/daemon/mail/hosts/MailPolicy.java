@@ -158,7 +158,7 @@ public final class MailPolicy implements Policy {
     private Optional<Refusal> forNewMail(long bytes, Grant grant, Holdings holdings) throws IOException {
         if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
         if (holdings.bytesOf(MailFormat.account(grant.tenant(), true)) + bytes > grant.quotaBytes()
-                || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepBytes(grant) / 2) {
+                || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepWithPins(grant) / 2) {
             return refuse(Reason.QUOTA);
         }
         return fits(bytes, holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
@@ -173,10 +173,15 @@ public final class MailPolicy implements Policy {
     /** A reader also writes back mail that only one host has. */
     private Optional<Refusal> forUpkeep(Entry entry, Grant grant, Holdings holdings) throws IOException {
         boolean isMail = entry.account().equals(MailFormat.account(grant.tenant(), true));
-        long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepBytes(grant);
+        long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepWithPins(grant);
         // These take the place of a record, and so make room.
         boolean replaces = entry.kind() != RecordType.SEALED.ordinal()
                 && !holdings.holding(entry.id()).isAbsent();
+        // Mail can be read without pins, so they must leave room for the keys of its acks.
+        if (entry.kind() == RecordType.SEALED.ordinal() && MailFormat.hasPins(entry)) {
+            if (holdings.freeDisk() < KEPT_FREE_BYTES / 2) return refuse(Reason.DISK_FULL);
+            limit -= limit / 4;
+        }
         if (!replaces && isRevoked(grant, holdings) && !windsDown(entry, grant, isMail, holdings))
             return refuse(Reason.NOT_ALLOWED);
         return replaces || holdings.bytesOf(entry.account()) + entry.size() <= limit
@@ -191,7 +196,6 @@ public final class MailPolicy implements Policy {
                     .filter(held -> held.length >= entry.bytes().length)
                     .isPresent();
         long burden = burdenOf(grant, holdings);
-        // Mail can be read without pins, so they must leave room for the keys of its acks.
         long slack = MailFormat.hasPins(entry) ? REVOKED_SLACK_BYTES / 2 : REVOKED_SLACK_BYTES;
         return burden + entry.size() <= leastBurdens.merge(entry.account(), burden, Math::min) + slack;
     }
@@ -228,6 +232,11 @@ public final class MailPolicy implements Policy {
 
     static boolean isRevoked(Grant grant, Holdings holdings) throws IOException {
         return !holdings.holding(Revocation.idFor(grant.tenant())).isAbsent();
+    }
+
+    /** Of a mailbox's own records. Pins take as much as keys do. */
+    private static long upkeepWithPins(Grant grant) {
+        return upkeepBytes(grant) + UPKEEP_PER_MAIL * grant.quotaBytes();
     }
 
     static long upkeepBytes(Grant grant) {

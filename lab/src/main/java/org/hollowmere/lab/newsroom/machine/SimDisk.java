@@ -47,6 +47,7 @@ public final class SimDisk {
     private final Map<Path, Long> syncedLengths = new HashMap<>();
     private final Set<Path> syncedNames = new HashSet<>();
     private long freeSpace = PLENTY;
+    private boolean isExclusive;
     private int writesUntilCrash = -1;
 
     SimDisk(Path folder, RandomGenerator random) {
@@ -61,6 +62,11 @@ public final class SimDisk {
     /** With none at all, every write fails. */
     public void setFreeSpace(long bytes) {
         freeSpace = bytes;
+    }
+
+    /** For a program with one connection to each database. SQLite then need not look at the file before each query. */
+    public void setExclusive() {
+        isExclusive = true;
     }
 
     /** Kills the program at its first use of the disk after so many more writes. A negative number cancels that. */
@@ -157,7 +163,9 @@ public final class SimDisk {
 
         @Override
         public Connection openSqlite(Path file) throws SQLException {
-            Connection real = JDBC.createConnection("jdbc:sqlite:" + file, new Properties());
+            var pragmas = new Properties();
+            if (isExclusive) pragmas.setProperty("locking_mode", "EXCLUSIVE");
+            Connection real = JDBC.createConnection("jdbc:sqlite:" + file, pragmas);
             process.onDeath(() -> close(real));
             InvocationHandler handler = (_, method, arguments) -> {
                 if (method.getName().equals("prepareStatement")

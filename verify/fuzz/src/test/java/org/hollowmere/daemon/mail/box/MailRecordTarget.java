@@ -12,7 +12,7 @@ import org.hollowmere.fuzz.Target;
 public final class MailRecordTarget implements Target {
     @Override
     public void run(Input in) throws Malformed {
-        int kind = in.below(3);
+        int kind = in.below(5);
         byte[] written = rewrite(kind, in.rest());
         if (!Arrays.equals(written, rewrite(kind, written))) throw new AssertionError("it reads back otherwise");
     }
@@ -22,6 +22,12 @@ public final class MailRecordTarget implements Target {
         return switch (kind) {
             case 0 -> Closing.of(item).body();
             case 1 -> KeyPin.toBytes(KeyPin.parse(body));
+            case 3 -> SignedList.of(item).body();
+            case 4 ->
+                CopyList.of(new Item(item.name(), CopyList.PINS, body))
+                        .orElseThrow()
+                        .toItem(Position.START)
+                        .body();
             default -> Parcel.of(item).toItems().getLast().body();
         };
     }
