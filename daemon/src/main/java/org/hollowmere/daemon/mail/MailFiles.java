@@ -186,7 +186,7 @@ final class MailFiles {
                 hosted.copyFrom(here);
             } catch (StorageFailure e) {
                 if (!e.isRefusal()) throw e;
-                if (!isBackup) throw abandonMove(name, here, e);
+                if (!isBackup) throw abandonMove(name, here, hosted, e);
                 setAside(name, e);
             }
         }
@@ -208,9 +208,20 @@ final class MailFiles {
     }
 
     /** Returns what the reader is told. */
-    private StorageFailure abandonMove(String name, Storage here, StorageFailure refusal)
+    private StorageFailure abandonMove(String name, Storage here, HostedStorage hosted, StorageFailure refusal)
             throws Problem, StorageFailure, IOException {
-        if (Files.exists(directory.hostsFile(name))) forgetHosts(name, here);
+        if (Files.exists(directory.hostsFile(name))) {
+            forgetHosts(name, here);
+            try {
+                Move.takeBack(here, hosted);
+            } catch (StorageFailure e) {
+                LoggerFactory.getLogger("mail")
+                        .warn(
+                                "The mail of {} that had moved uses the token's quota until its next move. {}",
+                                name,
+                                e.getMessage());
+            }
+        }
         return new StorageFailure(
                 refusal.kind(),
                 "The hosts have refused the mail of the mailbox " + name + ", so it stays on this disk, with one copy.",

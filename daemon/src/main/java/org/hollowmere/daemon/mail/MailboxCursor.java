@@ -169,6 +169,7 @@ public final class MailboxCursor {
             afterFirstLetters = null;
         }
         source.unread |= !result.messages.isEmpty();
+        direct.unread |= pass.mayLackOriginal();
         fetched.addAll(result.messages);
         if (source == direct && result.messages.isEmpty() && !closeAgain.isSet()) closeOtherLogs();
         proceed();

@@ -13,6 +13,7 @@ import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -75,6 +76,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
 @Tag("slow")
@@ -268,6 +270,48 @@ class HostedMailTest extends MailStories {
         healAndReopen();
 
         assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void norAtARouterThatHadReadTheNotesBefore() throws Exception {
+        leaveOnACutOffHost(stored(INCOMING, 0, "failed"));
+        try (var twin = new MailStore(open())) {
+            twin.remove(Map.of(), 0, start);
+            assertThat(texts()).isEmpty();
+            healAndReopen();
+            network.daysAhead = 1;
+
+            assertThat(Mail.texts(twin)).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Hosts that can write nothing cannot record that a parcel was absent")
+    void norIfTheHostsHadNoRoomForTheClosing() throws Exception {
+        leaveOnACutOffHost(stored(INCOMING, 0, "failed"));
+        Storage hosted = store.storage();
+        var full = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    if (!method.getName().equals("writeClosing")) return method.invoke(hosted, arguments);
+                    throw new StorageFailure(StorageFailure.Kind.DISK_FULL, "The hosts are full.", "Wait.");
+                });
+        try (var run = new MailStore(full)) {
+            Mail.read(run);
+        }
+        healAndReopen();
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("A run stores mail before it has read any, so only the time orders two runs")
+    void mailOfTwoRunsKeepsItsOrderWhenTheNetworksTimeGoesBack() throws Exception {
+        storeAt(HOUR, stored(INCOMING, 0, "first"));
+        reopen();
+        storeAt(MINUTE, stored(StreamLabels.of(2), 0, "second"));
+        reopen();
+
+        assertThat(texts()).containsExactly("first", "second");
     }
 
     @Test
@@ -482,7 +526,7 @@ class HostedMailTest extends MailStories {
             storeAt(MINUTE, Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "read too"));
             assertThat(texts()).hasSize(2);
             twin.store(List.of(Mail.withKey(stored("b", 0, "read"), "key")), start + MINUTE, _ -> {});
-            assertThat(Mail.texts(twin)).hasSize(1);
+            assertThat(Mail.texts(twin)).containsExactly("read", "read too");
         }
         reopen();
         store.remove(Map.of(INCOMING, 1L), 0, start);
@@ -668,6 +712,12 @@ class HostedMailTest extends MailStories {
 
         MailFiles.Plan plan = files.plan("box", Placement.AS_BEFORE);
         assertThat(plan.token()).isNull();
+        if (why.contains("meanwhile"))
+            assertThat(store.storage()
+                            .list(Storage.Section.PARCELS, Position.START)
+                            .items())
+                    .as("what uses the quota")
+                    .isEmpty();
         try (var old = new MailStore(files.openOneCopy(plan))) {
             assertThat(Mail.texts(old)).hasSize(6);
             old.remove(Map.of("a", 0L, "b", 0L, "c", 1L), 0, start);
@@ -885,6 +935,23 @@ class HostedMailTest extends MailStories {
         reopen();
         assertThat(texts()).containsExactly("held since");
         assertThat(store.readersLabels(9)).containsExactly("b");
+    }
+
+    @Test
+    void norDoesAnOlderCopyBringWhatWasReadBeforeTheFirstMove(@TempDir Path here) throws Exception {
+        Mail.put(here.resolve("box.db"), stored("a", 0, "read"), stored("b", 0, "unread"));
+        Path backup = Files.copy(here.resolve("box.db"), here.resolve("backup.db"));
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            old.remove(Map.of("a", 0L), 0, start);
+            move(old);
+        }
+        Mail.put(backup, stored("c", 0, "held since"));
+
+        try (MailStore older = Mail.open(backup)) {
+            move(older);
+        }
+
+        assertThat(texts()).containsExactly("unread", "held since");
     }
 
     @Test

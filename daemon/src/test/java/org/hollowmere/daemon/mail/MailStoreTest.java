@@ -8,6 +8,7 @@ import static org.hollowmere.daemon.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,6 +26,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
+import org.hollowmere.daemon.mail.box.OneCopyStorage;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.Storage.Section;
@@ -33,9 +35,12 @@ import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox with one copy. */
 class MailStoreTest extends MailStories {
@@ -61,6 +66,54 @@ class MailStoreTest extends MailStories {
     @Override
     void setErasingFails(boolean fails) {
         disk.erasures = fails ? 0 : Integer.MAX_VALUE;
+    }
+
+    @Test
+    @ExpectedToFail("With one copy, nothing outside the disk knows what it had")
+    void anOldDiskHasAllThatWasHeld(@TempDir Path backups) throws Exception {
+        store(stored("a", 0, "first"));
+        Path backup = Files.copy(file, backups.resolve("tips.db"));
+        store(stored("a", 1, "second"));
+        store.close();
+        Files.copy(backup, file, StandardCopyOption.REPLACE_EXISTING);
+        reopen();
+
+        assertThat(texts()).containsExactly("first", "second");
+    }
+
+    @Test
+    @ExpectedToFail("With one copy, a message whose bytes are gone cannot be salvaged")
+    void salvagingLeavesNoGap() throws Exception {
+        for (int seq = 0; seq < 3; seq++) store(stored("a", seq, "message " + seq));
+        store.close();
+        Files.writeString(
+                file,
+                Files.readString(file, StandardCharsets.ISO_8859_1).replace("message 1", "\0".repeat(9)),
+                StandardCharsets.ISO_8859_1);
+        OneCopyStorage.salvage(file);
+        reopen();
+
+        assertThat(texts()).containsExactly("message 0", "message 1", "message 2");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedToFail("A file is checked as a whole before it takes mail")
+    void aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead() throws Exception {
+        quota = 64 * QUOTA;
+        reopen();
+        for (int i = 0; i < 16; i++) store(stored("a", i, "x".repeat(QUOTA)));
+        long before = bytesReadByThisThread();
+
+        reopen();
+
+        assertThat(store(stored("b", 0, "new"))).containsExactly(SAFE);
+        assertThat(bytesReadByThisThread() - before).isLessThan(Files.size(file) / 2);
+    }
+
+    private static long bytesReadByThisThread() throws IOException {
+        String line = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
+        return Long.parseLong(line.substring("rchar: ".length()));
     }
 
     @Test

@@ -389,6 +389,22 @@ class DropStoriesTest {
     }
 
     @Test
+    void aBacklogOnAFastLineTakesFewRoundTrips() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            var sender = new Sender(world);
+            for (int i = 0; i < 60; i++) sender.sendAndWait("s", drop, 100_000, "");
+
+            Owner next = owner.onAnotherMachine();
+            long took = world.await("the backlog", () -> next.read.size() == 60);
+
+            System.out.println("BACKLOG " + took);
+            assertThat(took).as("virtual milliseconds").isLessThan(28_000);
+        });
+    }
+
+    @Test
     void norAtAnotherRunThatHasNotMetTheOriginal() throws Exception {
         tell(world -> {
             world.hasNoRoomForKeys = true;

@@ -25,6 +25,10 @@ import org.hollowmere.store.wire.Suite;
 public record Reads(Shelf shelf) {
     /** A response ends with the record that passes this, since strangers share little memory for responses. */
     private static final int RESPONSE_BYTES = 256 << 10;
+
+    /** A scan's caller sizes its pages to its line. With the lines that name its records, this is less than the longest record. */
+    private static final int SCANNED_BYTES = 960 << 10;
+
     /** With a view and some dozens of lines, it is a short response. The rest are named, so that a watch keeps up. */
     private static final int PUSHED_BYTES = 12 << 10;
 
@@ -118,7 +122,7 @@ public record Reads(Shelf shelf) {
             }
             int floors = ids.size();
             ids.addAll(table.idsIn(box, from, Range.Key.LAST.id(), Entry.MAX_BATCH));
-            List<Listed> lines = inline(table, ids, floors, scan.bytes());
+            List<Listed> lines = inline(table, ids, floors, Math.min(scan.bytes(), SCANNED_BYTES));
             if (!scan.bodies()) lines.subList(floors, lines.size()).replaceAll(Listed::withoutBytes);
             return new Response.Listing(lines, table.end(), lines.size() < ids.size() || ids.size() >= Entry.MAX_BATCH);
         });
@@ -203,7 +207,7 @@ public record Reads(Shelf shelf) {
     }
 
     private static boolean fits(long bytes, byte[] record, int wanted) {
-        return bytes == 0 || bytes + record.length <= Math.min(wanted, RESPONSE_BYTES);
+        return bytes == 0 || bytes + record.length <= wanted;
     }
 
     private static byte[] hash(List<RecordTable.Keyed> rows) {

@@ -480,7 +480,7 @@ final class RecordTable implements Holdings, Closeable {
         return out.u32(Row.crc(out.toBytes())).toBytes();
     }
 
-    private static List<Long> positions(byte[] bytes) throws Malformed {
+    static List<Long> positions(byte[] bytes) throws Malformed {
         var positions = new ArrayList<Long>();
         for (var in = new WireReader(bytes); in.remaining() >= Long.BYTES; ) positions.add(in.i64());
         if (!Arrays.equals(bytes, toBytes(positions))) throw new Malformed("the list of provisional rows is wrong");

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.store.platform.Platform;
@@ -24,6 +26,7 @@ final class Salvage {
 
     private final Format format;
     private final Database fresh;
+    private final Set<Long> provisional = new HashSet<>();
     private Label label;
     private boolean isOurs;
     private boolean hasForeignRecords;
@@ -41,7 +44,10 @@ final class Salvage {
             throw new IOException("there is no room to mend its database");
         Database.replace(file, RecordTable.VERSION, RecordTable.SCHEMA, fresh -> {
             var salvage = new Salvage(format, fresh, owner);
-            RowScanner.scan(file, LABEL + 1, salvage::onLabel);
+            RowScanner.scan(file, LABEL + 1, row -> {
+                salvage.onLabel(row);
+                salvage.onProvisional(row);
+            });
             RowScanner.scan(file, Row.COLUMN_COUNT, salvage::onRecord);
             if (salvage.hasForeignRecords && !salvage.isOurs) throw new Label.OtherGroup();
             RecordTable.save(fresh, salvage.label);
@@ -59,10 +65,19 @@ final class Salvage {
         }
     }
 
+    /** Rows that a crash left between their two commits had no receipt, and may have been late. */
+    private void onProvisional(RowScanner.Row row) {
+        try {
+            if (row.isListed() && row.id() == 1) provisional.addAll(RecordTable.positions(row.bytes(LABEL)));
+        } catch (Malformed _) {
+            // It is another table's row, or the damage.
+        }
+    }
+
     /** Not all of a record need be signed, so its checksum must agree too, but for one bit, which may be what has flipped. */
     private void onRecord(RowScanner.Row row) throws IOException {
         byte[] bytes = row.bytes(BYTES);
-        if (bytes.length == 0) return;
+        if (bytes.length == 0 || provisional.contains(row.id())) return;
         boolean isIntact = Integer.bitCount((int) (row.number(CHECKSUM) ^ Row.crc(bytes))) <= 1;
         Entry entry;
         try {

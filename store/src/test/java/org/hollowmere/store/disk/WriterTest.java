@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,8 @@ import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Group commit, space, and chunks. */
 class WriterTest {
@@ -184,8 +187,10 @@ class WriterTest {
         }
     }
 
-    @Test
-    void aHostThatIsKilledBeforeItHasLookedAtTheClockKeepsNothingOfThatWrite(@TempDir Path killed) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHostThatIsKilledBeforeItHasLookedAtTheClockKeepsNothingOfThatWrite(boolean isDamaged, @TempDir Path killed)
+            throws Exception {
         try (var disk = SampleDisk.open(folder)) {
             disk.writer.store(List.of(timed(SampleRecords.record(1), () -> false)));
             BooleanSupplier copiesTheDisk = () -> {
@@ -201,6 +206,8 @@ class WriterTest {
                     new Writer.Offer(SampleRecords.record(3), Policy.Admission.GRANTED)));
         }
         assertThat(Shelf.fileIn(killed)).content(StandardCharsets.ISO_8859_1).contains("record 2.");
+
+        if (isDamaged) Files.write(Shelf.fileIn(killed), new byte[4], StandardOpenOption.WRITE);
 
         try (var disk = SampleDisk.open(killed)) {
             assertThat(disk.reads.check(List.of(SampleRecords.id(1), SampleRecords.id(2), SampleRecords.id(3))))

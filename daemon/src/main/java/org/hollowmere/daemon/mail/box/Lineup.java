@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ final class Lineup {
     private final Originals originals;
     private final NoteIndex notes;
     private final List<Waiting> waiting = new ArrayList<>();
+    private final Queue<Position> originalsElsewhere = new LinkedBlockingQueue<>(Storage.MAX_RECORDS);
     private @Nullable StorageFailure refusal;
 
     Lineup(long pass, Storage storage, Scratch scratch, ParcelIndex parcels, KeyIndex keys, Election election) {
@@ -87,6 +90,18 @@ final class Lineup {
         return shown;
     }
 
+    /** Any thread may call it, and it does not wait. */
+    boolean mayLackOriginal() {
+        return !originalsElsewhere.isEmpty();
+    }
+
+    /** Whether a repeat has lately been hidden for a parcel that the pass has not met. Any thread may call it. */
+    boolean lacksOriginal() throws StorageFailure {
+        boolean lacks = false;
+        for (Position parcel; (parcel = originalsElsewhere.poll()) != null; ) lacks |= !parcels.hasMet(parcel, pass);
+        return lacks;
+    }
+
     private List<Shown> settle() throws StorageFailure {
         var asked = new HashMap<Position, Boolean>();
         Set<KeyPin> chosen = election.choose(
@@ -99,6 +114,10 @@ final class Lineup {
                     return asked.getOrDefault(other, false);
                 });
         Set<KeyPin> inTheWay = detachAllBut(chosen);
+        if (refusal == null)
+            asked.forEach((parcel, isStored) -> {
+                if (isStored && !parcel.isInDrop()) originalsElsewhere.offer(parcel);
+            });
         var shown = new ArrayList<Shown>();
         var held = new HashSet<Object>();
         for (Waiting it : waiting) {

@@ -54,6 +54,9 @@ public final class LogRecovery {
         /** The latest that has come with the notes. */
         Optional<Item> closing();
 
+        /** The same, but fetched again if that was over {@link #EVERY_MILLIS} ago. */
+        Optional<Item> recentClosing() throws StorageFailure;
+
         void writeClosing(long upTo, byte[] body) throws StorageFailure;
 
         /** Whether that parcel has been written again as one that no closing may exclude. */
@@ -107,8 +110,7 @@ public final class LogRecovery {
     }
 
     void onNotesLoaded() throws StorageFailure, Malformed {
-        Optional<Item> stored = hosts.closing();
-        if (stored.isPresent()) adopt(Closing.of(stored.get()));
+        adopt(hosts.closing());
         var _ = surelyPast();
     }
 
@@ -125,6 +127,9 @@ public final class LogRecovery {
         var surveys = new HashMap<Name, Survey>();
         for (Item item : items) {
             Parcel parcel = Parcel.of(item);
+            // Another run may have found it absent since this one read the notes.
+            if (parcel.attempt() != null && !closing.parcels().contains(parcel.position()))
+                adopt(hosts.recentClosing());
             if (isExcluded(parcel) && !hosts.isKept(item)) {
                 Name list = SignedList.nameFor(parcel.position());
                 Survey survey = surveys.get(list);
@@ -222,8 +227,8 @@ public final class LogRecovery {
     }
 
     /** A run may have shown a parcel while the closing that excludes it was on one host only. */
-    private synchronized boolean isExcluded(Parcel parcel) throws StorageFailure {
-        return !met.contains(parcel.position()) && closing.excludes(parcel) && !originals.hasPinIn(parcel);
+    private boolean isExcluded(Parcel parcel) throws StorageFailure {
+        return closing.excludes(parcel) && !originals.hasPinIn(parcel);
     }
 
     private synchronized void onDoubted(Position parcel) {
@@ -239,6 +244,10 @@ public final class LogRecovery {
         met.add(position, position.count());
         Parcel.Attempt attempt = parcel.attempt();
         if (attempt != null) met.add(position.withCount(0), attempt.settledUpTo());
+    }
+
+    private void adopt(Optional<Item> stored) throws Malformed {
+        if (stored.isPresent()) adopt(Closing.of(stored.get()));
     }
 
     private synchronized void adopt(Closing other) {

@@ -39,7 +39,11 @@ public final class MailStore implements AutoCloseable {
     /** Far longer than an epoch of any writer, and than clocks differ. */
     private static final long COMPACT_AFTER_MILLIS = Duration.ofDays(2).toMillis();
 
-    /** @param readerCameAt if a reader chose the label, the network's time at which it connected */
+    /**
+     * A message that is to be stored.
+     *
+     * @param readerCameAt if a reader chose the label, the network's time at which it connected
+     */
     public record Arrival(StoredMessage stored, byte[] key, Deadline deadline, long readerCameAt) {
         public Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
             this(stored, key, deadline, 0);
@@ -130,6 +134,11 @@ public final class MailStore implements AutoCloseable {
             if (known != null && known.pass == id) known.shown.raise(message.stream(), message.seq());
         }
 
+        /** Whether {@link #readDrop} may have left work for {@link #read}. It does not wait. */
+        public boolean mayLackOriginal() {
+            return inDrop.mayLackOriginal();
+        }
+
         public boolean hasShown(String label, long seq) {
             Labels known = labels;
             return known != null && known.pass == id && known.shown.reaches(label, seq);
@@ -183,7 +192,11 @@ public final class MailStore implements AutoCloseable {
             }
             long upTo = own.settledUpTo();
             hasMetOldParcels = ownUpTo >= ownBefore;
-            if (ownUpTo >= upTo) return false;
+            if (ownUpTo >= upTo) {
+                if (!direct.lacksOriginal() && !inDrop.lacksOriginal()) return false;
+                listAgain(); // Another router has stored it.
+                return true;
+            }
             List<Parcel> kept = own.take(ownUpTo, upTo);
             if (kept == null) upTo = listOwn(upTo);
             else for (Parcel parcel : kept) show(parcel);

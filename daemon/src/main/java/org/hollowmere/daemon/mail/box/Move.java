@@ -1,12 +1,16 @@
 package org.hollowmere.daemon.mail.box;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -25,6 +29,10 @@ public final class Move {
             "CREATE TABLE moved (fingerprint BLOB PRIMARY KEY, copies INTEGER) WITHOUT ROWID";
     private static final int RECORD_BYTES = 128 << 10;
 
+    // The epochs of the records in that section which are not fingerprints.
+    private static final long REACHES = 2;
+    private static final long TAKEN_BACK = 3;
+
     /** Where the mail goes. */
     public interface Hosts extends Storage {
         long surelyPast() throws StorageFailure;
@@ -34,6 +42,9 @@ public final class Move {
 
         /** Fails unless the hosts would now take so many parcels, of that length together. */
         void requireRoomFor(long parcels, long bytes) throws StorageFailure;
+
+        /** Those that any host has. */
+        List<Name> held(List<Name> names) throws StorageFailure;
 
         /** From now on the mailbox says that it was started from a copy. */
         void markRestored() throws StorageFailure;
@@ -47,10 +58,21 @@ public final class Move {
     /** Another file has moved before, whose reader may have acknowledged whatever else this one has. */
     private boolean mayBeACopy;
 
+    /** For each writer, the count up to which a file that has moved has had its parcels. Those that it lacked were acknowledged. */
+    private final Map<Long, Long> reaches = new HashMap<>();
+
+    /** How many moves have been taken back. Their positions have tombstones, so each has its own, and its own fingerprints. */
+    private long attempt;
+
     private Move(Hosts hosts, Scratch scratch) {
         this.hosts = hosts;
         this.scratch = scratch;
         noted = new NoteIndex(scratch);
+    }
+
+    /** The record with which a file remembers the last of a writer's parcels that it has erased. */
+    static Item reachUpTo(Position parcel) {
+        return new Item(new Name(Section.OWN, new Position(REACHES, parcel.writer(), 0)), parcel.count(), new byte[0]);
     }
 
     /** Fails if the hosts would refuse what has yet to move. */
@@ -86,6 +108,19 @@ public final class Move {
         });
     }
 
+    /** After {@link #abandon}: erases the part that has moved, unless it may belong to a move that has ended. */
+    public static void takeBack(Storage file, Hosts hosts) throws StorageFailure {
+        try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
+            var move = new Move(hosts, scratch);
+            move.load(file);
+            if (move.mayBeACopy) return;
+            move.attempt++;
+            hosts.write(List.of(
+                    new Item(new Name(Section.MOVED, new Position(TAKEN_BACK, 0, move.attempt)), 0, new byte[1])));
+            move.repeatAcks(file, hosts.floor(Section.PARCELS));
+        }
+    }
+
     /** For a file that was emptied after a move was abandoned: erases what had moved. False if the hosts refuse that. */
     public static boolean eraseRead(Storage file, Hosts hosts) throws StorageFailure {
         try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
@@ -112,10 +147,22 @@ public final class Move {
         long floor = hosts.floor(Section.PARCELS);
         repeatAcks(file, floor);
         file.forEachPage(Section.PARCELS, items -> copyParcels(floor, items));
+        if (!file.continuity().restored())
+            file.forEachPage(Section.OWN, this::copyReaches); // A torn copy may lack unread mail.
         writeFingerprints(new byte[0]);
     }
 
-    /** Those that the file has had since a move was abandoned. */
+    private void copyReaches(List<Item> items) throws StorageFailure {
+        var list = new WireWriter();
+        for (Item item : items)
+            if (item.name().position().began() == REACHES)
+                list.i64(item.name().position().writer()).i64(item.version());
+        Position next = positions.next(0);
+        hosts.write(List.of(new Item(
+                new Name(Section.MOVED, new Position(REACHES, next.writer(), next.count())), 0, list.toBytes())));
+    }
+
+    /** Those that the file has had since a move was abandoned. It also erases what is left of moves that were taken back. */
     private void repeatAcks(Storage file, long floor) throws StorageFailure {
         file.forEachPage(Section.MOVED, lists -> {
             for (Item list : lists) repeatAcks(file, floor, list);
@@ -124,26 +171,43 @@ public final class Move {
 
     private void repeatAcks(Storage file, long floor, Item list) throws StorageFailure {
         var read = new LinkedHashSet<Name>();
+        var takenBack = new LinkedHashSet<Name>();
         var notes = new ArrayList<Item>();
         try {
             for (var in = new WireReader(list.body()); in.remaining() > 0; ) {
                 Position at = Position.read(in);
                 noted.on(at).filter(it -> it.acknowledged() > 0).ifPresent(it -> notes.add(it.toItem()));
-                if (file.holds(at)) continue;
-                for (Position there : List.of(at, above(floor, at)))
-                    read.addAll(List.of(new Name(Section.PARCELS, there), new Name(Section.NOTES, there)));
+                for (long earlier = 0; earlier < attempt; earlier++) takenBack.addAll(namesOf(in(earlier, at), floor));
+                if (!file.holds(at)) read.addAll(namesOf(in(attempt, at), floor));
             }
         } catch (Malformed e) {
             throw StorageFailure.unreadable(e);
         }
         writeAbove(floor, notes);
+        read.addAll(hosts.held(List.copyOf(takenBack)));
         hosts.erase(List.copyOf(read));
+    }
+
+    private static List<Name> namesOf(Position parcel, long floor) {
+        return Stream.of(parcel, above(floor, parcel))
+                .flatMap(at -> Stream.of(new Name(Section.PARCELS, at), new Name(Section.NOTES, at)))
+                .toList();
+    }
+
+    private static Position in(long attempt, Position at) {
+        return new Position(at.began(), at.writer() ^ (attempt << 32), at.count());
     }
 
     /** An empty record marks the end of a move. */
     private void loadFingerprints(List<Item> items) throws StorageFailure {
         for (Item item : items) {
-            mayBeACopy |= item.body().length == 0 && item.version() == 0;
+            Position position = item.name().position();
+            mayBeACopy |= position.began() == REACHES || (item.body().length == 0 && item.version() == 0);
+            if (position.began() == TAKEN_BACK) attempt = Math.max(attempt, position.count());
+            if (position.began() == REACHES)
+                for (var in = ByteBuffer.wrap(item.body()); in.remaining() >= 2 * Long.BYTES; )
+                    reaches.merge(in.getLong(), in.getLong(), Math::max);
+            if (position.began() != Import.EPOCH) continue;
             for (int at = 0; at < item.body().length; at += FINGERPRINT_BYTES) {
                 scratch.update("INSERT INTO moved VALUES (?, 1) ON CONFLICT DO UPDATE SET copies = copies + 1", (Object)
                         Arrays.copyOfRange(item.body(), at, at + FINGERPRINT_BYTES));
@@ -166,7 +230,7 @@ public final class Move {
             }
             if (note.acknowledged() > 0 || parcel.hasReadersLabel()) notes.add(note.toItem());
             parcels.add(parcel.toItems().getLast());
-            pins.addAll(firstCopiesIn(parcel.at(above(floor, parcel.position()))));
+            pins.addAll(firstCopiesIn(parcel.at(above(floor, in(attempt, parcel.position())))));
         }
         if (mayBeACopy && !parcels.isEmpty()) {
             hosts.markRestored();
@@ -203,6 +267,7 @@ public final class Move {
     private Optional<Parcel> unmoved(Item item) throws StorageFailure {
         Parcel parcel = MailStore.checked(() -> Parcel.of(item));
         Note note = noted.orBlank(parcel);
+        if (parcel.position().count() <= reaches.getOrDefault(parcel.position().writer(), 0L)) return Optional.empty();
         long lastMoved = lastMoved(parcel, note);
         if (parcel.letters().stream().allMatch(it -> it.seq() <= lastMoved)) return Optional.empty();
         parcel.letters().removeIf(letter -> !note.covers(letter.seq()) && letter.seq() <= lastMoved);
@@ -239,18 +304,19 @@ public final class Move {
     private void writeAbove(long floor, List<Item> items) throws StorageFailure {
         var lifted = new ArrayList<Item>();
         for (Item item : items) {
-            Position at = above(floor, item.name().position());
+            Position at = item.name().position();
+            at = above(floor, item.name().section() == Section.KEYS ? at : in(attempt, at));
             lifted.add(new Item(new Name(item.name().section(), at), item.version(), item.body()));
         }
         hosts.write(lifted);
     }
 
-    private static byte[] fingerprint(Parcel parcel, Parcel.Letter letter) {
+    private byte[] fingerprint(Parcel parcel, Parcel.Letter letter) {
         byte[] header = new WireWriter()
                 .blob(parcel.label().toString().getBytes(StandardCharsets.UTF_8))
                 .bytes(parcel.from().reveal())
                 .i64(parcel.storedAt())
-                .i64(letter.seq())
+                .i64(letter.seq() ^ (attempt << 48))
                 .toBytes();
         return Arrays.copyOf(Suite.hash("mail moved", header, letter.data()), FINGERPRINT_BYTES);
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -204,10 +205,15 @@ public final class OneCopyStorage implements Storage {
 
     @Override
     public synchronized void erase(List<Name> names) throws StorageFailure {
-        inSteps(
-                names,
-                some -> commit(
-                        stamp, List.of(), some.stream().map(LocalRecords::id).toList()));
+        try {
+            explaining(file, () -> {
+                commit(stamp, reachesAfter(names), idsOf(names));
+                return true;
+            });
+        } catch (StorageFailure e) {
+            if (e.kind() == Kind.DAMAGED) throw e;
+            inSteps(names, some -> commit(stamp, List.of(), idsOf(some))); // A full disk must still be emptied.
+        }
     }
 
     @Override
@@ -269,6 +275,24 @@ public final class OneCopyStorage implements Storage {
                 .flatMap(at -> List.of(new Name(Section.PARCELS, at), new Name(Section.NOTES, at)).stream())
                 .toList());
         commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
+    }
+
+    private static List<RecordId> idsOf(List<Name> names) {
+        return names.stream().map(LocalRecords::id).toList();
+    }
+
+    private List<Entry> reachesAfter(List<Name> erased) throws IOException, Malformed {
+        var furthest = new LinkedHashMap<Name, Item>();
+        for (Name name : erased) {
+            Item reach = Move.reachUpTo(name.position());
+            if (name.section() == Section.PARCELS)
+                furthest.merge(reach.name(), reach, (a, b) -> a.version() > b.version() ? a : b);
+        }
+        var entries = new ArrayList<Entry>();
+        for (Item reach : furthest.values())
+            if (get(reach.name()).map(Item::version).orElse(0L) < reach.version())
+                entries.add(LocalRecords.entry(reach));
+        return entries;
     }
 
     private void requireRoomFor(long bytes) throws IOException, StorageFailure {

@@ -49,6 +49,9 @@ final class HostCalls implements AutoCloseable {
     /** The names of records of this length together fit a few datagrams. */
     private static final int INDEXED_BYTES = 24 << 10;
 
+    /** Longer pages are asked for only while they come quickly. */
+    private static final int FULL_PAGE_BYTES = 256 << 10;
+
     private record LastPage(long endedAt, int nextBytes) {}
 
     @FunctionalInterface
@@ -75,6 +78,7 @@ final class HostCalls implements AutoCloseable {
     private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
     private volatile @Nullable LastPage lastPage;
     private volatile @Nullable Long fullPageLaggedAt;
+    private volatile int fullPageBytes = FULL_PAGE_BYTES;
     private volatile boolean wasSlow;
     private boolean hasAnswered;
 
@@ -167,7 +171,8 @@ final class HostCalls implements AutoCloseable {
         boolean isFirst = last == null || Futures.hasPassed(slow, last.endedAt);
         int bytes = last == null || isFirst ? SHORT_PAGE_BYTES : last.nextBytes;
         long began = Platform.current().nanoTime();
-        Slice slice = scan(longReads, new Request.Scan(credential, box, after, bytes, isFirst));
+        Slice slice =
+                scan(longReads, new Request.Scan(credential, box, after, Math.min(bytes, FULL_PAGE_BYTES), isFirst));
         double growth = Math.min(
                 slice.next().isPresent() ? 8 : 1,
                 slow.toNanos() / 2.0 / Futures.since(began).toNanos());
@@ -181,12 +186,21 @@ final class HostCalls implements AutoCloseable {
         Long lagged = fullPageLaggedAt;
         if (lagged == null || Futures.hasPassed(network.timeouts().response().multipliedBy(5), lagged)) {
             long began = Platform.current().nanoTime();
-            var request = new Request.Scan(credential, box, after, Entry.MAX_BYTES, false);
+            var request = new Request.Scan(credential, box, after, fullPageBytes, false);
+            fullPageBytes = FULL_PAGE_BYTES;
             Optional<Slice> slice = call(
                     wait -> longReads.scanOnce(request, wait),
                     network.timeouts().straggler().multipliedBy(4));
             if (slice.isPresent()) {
                 confirm(slice.get().quorum());
+                long bytes = slice.get().found().stream()
+                        .mapToLong(it -> it.entry().bytes().length)
+                        .sum();
+                double growth = network.timeouts().straggler().toNanos()
+                        / 3.0
+                        / Futures.since(began).toNanos();
+                if (slice.get().next().isPresent())
+                    fullPageBytes = Math.clamp((long) (bytes * growth), FULL_PAGE_BYTES, Entry.MAX_BYTES);
                 return slice.get();
             }
             if (Futures.hasPassed(network.timeouts().straggler(), began)) fullPageLaggedAt = began;

@@ -74,6 +74,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     private final Set<Set<Address>> listersOfKeys = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Item closing;
+    private volatile long closingFetchedAt;
 
     /**
      * It calls nobody yet.
@@ -124,6 +125,18 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     }
 
     @Override
+    public List<Name> held(List<Name> names) throws StorageFailure {
+        var held = new ArrayList<Name>();
+        for (int from = 0; from < names.size(); from += MAX_RECORDS) {
+            List<Name> some = names.subList(from, Math.min(names.size(), from + MAX_RECORDS));
+            Receipts receipts = hosts.check(some.stream().map(sealer::id).toList(), HostCalls.NO_CREDENTIAL, true);
+            for (int i = 0; i < some.size(); i++)
+                if (!receipts.whole(i).standings().isEmpty()) held.add(some.get(i));
+        }
+        return held;
+    }
+
+    @Override
     public void markRestored() throws StorageFailure {
         long now = hosts.networkTime();
         put(List.of(sealer.seal(new Item(RESTORED, now, new byte[0]))));
@@ -143,6 +156,17 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     @Override
     public Optional<Item> closing() {
         return Optional.ofNullable(closing);
+    }
+
+    @Override
+    public Optional<Item> recentClosing() throws StorageFailure {
+        if (surelyPast() - closingFetchedAt > LogRecovery.EVERY_MILLIS) {
+            var _ = fetch(
+                    Section.NOTES,
+                    RESTORED.position(),
+                    from -> hosts.peek(sealer.box(Section.NOTES), HostCalls.NO_CREDENTIAL, from));
+        }
+        return closing();
     }
 
     @Override
@@ -426,6 +450,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
             }
             from = slice.next();
         }
+        if (section == Section.NOTES && from.isEmpty()) closingFetchedAt = surelyPast();
         return new Page(items, from.isPresent());
     }
 

@@ -1,0 +1,12 @@
+# Salvaging a mailbox with one copy can leave a gap
+
+    Findings: K2
+    Status: open
+    Test: MailStoreTest.salvagingLeavesNoGap
+    Found by: a model reading the code, at bac96f4a
+
+**What was tried.** In [300 torn copies](torn-mailbox-copy.md), 128 lacked a confirmed message in every page. No reader of the file can bring that back.
+
+**Why a damaged index is not mended unasked.** An index that disagrees with its table is also what a torn copy looks like, whose table has lost rows. Rebuilding it would turn a refusal into a silent gap.
+
+An online backup command would prevent torn copies. It is a feature, and was not built. A mailbox with hosts needs no backup.
