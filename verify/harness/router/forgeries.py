@@ -32,6 +32,17 @@ def restart(*tags: str) -> list[Line]:
     return [line("restart", 100, router=10, tags=tags)]
 
 
+def refusal_while_hosts_are_down(*hosts: int) -> list[Line]:
+    return [
+        line("hosts", 0, routers=[1, 2, 3]),
+        *(lapse("down", 90, 150, host) for host in hosts),
+        *restart(),
+        *whole(105, "p/0"),
+        send(110, "c/0", "box10"),
+        fail(111, "c/0", "mailbox_unavailable"),
+    ]
+
+
 def visit(t: float, name: str = "v", result: int = 0, **fields: Any) -> list[Line]:
     read = {"name": name, "size": 5, "got": 5, "end": "eof", "since": t, "last": t, "stall": 0, "right": True}
     return [
@@ -141,6 +152,11 @@ FORGERIES: dict[str, Forgery] = {
     "R60 hostile-reads": [lapse("hostile", 15, 30, None), line("inspected", 401, holds=True)],
     "R60 hostile-forges-or-repeats": [lapse("hostile", 15, 30, None), got(20, "a/0")],
     "R60 hostile-silences": [lapse("hostile", 15, 30, None)],
+    "R63 refused-and-not-reached": [*refusal_while_hosts_are_down(1, 2), *whole(195, "d/0", "box10")],
 }
+NEAR_MISSES: list[tuple[str, Forgery]] = [
+    ("R38 restart-kept-disk", [*restart(), *whole(110, "c/0", "box10"), *whole(145.4, "d/0")]),
+    ("R38 restart-kept-disk", refusal_while_hosts_are_down(1)),
+]
 
-ROUTER_SAMPLE = Sample({f"line {n}": each for n, each in enumerate(CORRECT)}, list(FORGERIES.items()))
+ROUTER_SAMPLE = Sample({f"line {n}": each for n, each in enumerate(CORRECT)}, [*FORGERIES.items(), *NEAR_MISSES])

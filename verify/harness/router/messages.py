@@ -66,7 +66,7 @@ async def sender(router: Router, probing: bool) -> None:
         asked = now()
         outcome = await conn.send(label, dest, f"{label}/{i}", size, kind, key)
         delivered = outcome == "delivered"
-        if probing and (delivered or outcome == "mailbox_unavailable"):
+        if probing and delivered:
             run.reached[dest] = max(asked, run.reached.get(dest, 0))
         if not delivered:
             ended.append(i)

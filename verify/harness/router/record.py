@@ -128,10 +128,20 @@ class RouterRecord(Record):
         """Whether the faults allow that mailbox's group to have been closed at some time."""
         return self.has_hosts(dest) and any(a <= till and b >= since for a, b in self.closures)
 
+    def reopened_by(self, t: float) -> float:
+        """When the faults leave the group no more excuse, if it may have been closed within RESTART_S of this time."""
+        due = t + RESTART_S
+        for since, till in sorted(self.closures):
+            if since <= due:
+                due = max(due, till)
+        return due
+
+    def stalled(self, since: float, till: float) -> float:
+        return float(sum(min(b, till) - max(a, since) for a, b in self._stalls if a <= till and b >= since))
+
     def margin(self, since: float, till: float) -> float:
         """For something that needs the harness to act: every stall of its own on the way counts."""
-        stalls = (min(b, till) - max(a, since) for a, b in self._stalls if a <= till and b >= since)
-        return MARGIN_S + float(sum(stalls))
+        return MARGIN_S + self.stalled(since, till)
 
     def seen_by(self, moment: float) -> float:
         """When the harness must have read a line that was written at this moment."""
@@ -173,17 +183,24 @@ class RouterRecord(Record):
         opened = [c for c in self.holders.get(dest, ()) if c.ok]
         return any((c.t <= since or c is opened[0]) and c.until >= till for c in opened)
 
+    def restart_is_covered(self, restart: Entry, dest: str, till: float) -> bool:
+        """Whether promise 4 covers that destination from its restart until then."""
+        window = restart.t + 0.5, till
+        hurts = DEAD + "cut loss all-clocks stall mute crash slow-disk" + " full bad-disk" * dest.startswith("box")
+        hurt = self.during(hurts, restart.router, *window) or self.during(OUT, self.start.prober, *window)
+        return not hurt and bool(self.out(*window) <= self.start.routers / 2)
+
     def restarts(self) -> Iterator[tuple[Entry, str, float]]:
-        """Each restart that promise 4 covers, a destination, and the seconds until that was reached."""
+        """Each restart that promise 4 covers, a destination, and the seconds until that answered.
+
+        A refusal is an answer only if the hosts' faults explain it. R63 then asks for the receipt.
+        """
         for e, name in itertools.product(self.of["restart"], ("plain", "box")):
             dest = f"{name}{e.router}"
             refused = [s for s in self.calls["send"] if s.to == dest and s.result == "mailbox_unavailable"]
             answered = self.confirmed[dest] + [s for s in refused if self.closed(dest, e.t, s.last.t)]
             took = min((s.last.t for s in answered if s.asked >= e.t), default=self.end.t) - e.t
-            window = e.t + 0.5, e.t + min(took, RESTART_S)
-            hurts = DEAD + "cut loss all-clocks stall mute crash slow-disk" + " full bad-disk" * (name == "box")
-            hurt = self.during(hurts, e.router, *window) or self.during(OUT, self.start.prober, *window)
-            if not hurt and self.out(*window) <= self.start.routers / 2:
+            if self.restart_is_covered(e, dest, e.t + min(took, RESTART_S)):
                 yield e, dest, took
 
     def figures(self) -> dict[str, object]:

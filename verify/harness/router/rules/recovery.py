@@ -24,7 +24,18 @@ def reachable_within_45_s(h: RouterRecord) -> Cases:
             MOVED: tags & {"moved", "clock"},
         }
         which = next((name for name, applies in hardest_first.items() if applies), KEPT_DISK)
-        yield which, took < RESTART_S + h.margin(*window), dest, f"{took:.1f}s", e, e.tags
+        yield which, took <= RESTART_S + h.stalled(*window), dest, f"{took:.1f}s", e, e.tags
+
+
+@rule("R63 refused-and-not-reached")
+def a_refusal_is_not_being_reached(h: RouterRecord) -> Cases:
+    """The receipt is due 45 s after the restart, or after the end of the faults that left no two hosts."""
+    for e, dest, took in h.restarts():
+        receipt = min((s.last.t for s in h.confirmed[dest] if s.asked >= e.t), default=h.end.t)
+        if receipt - e.t > took:
+            due = h.reopened_by(e.t)
+            if h.restart_is_covered(e, dest, min(receipt, due)):
+                yield receipt <= due + h.stalled(due - RESTART_S, due), dest, f"{receipt - due:.1f}s late", e
 
 
 def rarely(cases: int, failures: list[str], streams: int) -> Cases:
