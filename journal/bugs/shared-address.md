@@ -1,8 +1,8 @@
 # An attacker behind a router's own NAT can slow its link to a relay
 
-    Findings: new
+    Findings: K77, W26
     Status: open
-    Test: HonestCellsTest
+    Test: HonestCellsTest, RequestFloodTest.norThoseOfAnEndpointWhoseAddressItShares
 
 An attacker who shares an honest router's IP address, or has thousands of addresses in its /16, can slow a relay's link to that router to one frame a round trip. Beyond 32 builds at once, the relay then ignores some.
 
@@ -35,3 +35,5 @@ Neither was tried. Each would let the attacker delay or refuse the honest router
 | The same, and keep the reservation until they are acknowledged | As the last hop of his own tunnels he holds reservations at a relay, and none at the hops before it. No quota then keeps one address from filling every relay |
 
 **To try next.** The last of these, with what is left over also counted against a quota of the address that has not acknowledged it, so that builds toward it are refused. That lets him have the honest router's new tunnels refused, which he can do today by spending their common quota.
+
+**At a floodfill** he can likewise [spend the share of an endpoint](flood-spends-endpoints-share.md) whose address he has. In the test none of its 50 stores is taken.

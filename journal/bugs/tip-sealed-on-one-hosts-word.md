@@ -1,8 +1,8 @@
 # With consent, a tip is sealed on one host's word, even to a journalist who has left
 
-    Findings: new
-    Status: not a bug
-    Test: verify/harness/run newsroom --only two_hosts_one_down_one_restarted,a_source_consents_to_an_old_roster
+    Findings: K70
+    Status: open
+    Test: FewHostsTest.noTipIsSealedToAJournalistWhoseRemovalWasConfirmed (expected to fail); verify/harness/run newsroom --only two_hosts_one_down_one_restarted,a_source_consents_to_an_old_roster
 
 T57 and T33 are broken, [by a decision](../decisions/writing-to-one-host.md). Both showed at 8aa87bd4, with seed 52103.
 
@@ -23,3 +23,5 @@ At ccc01354, with seed 52202, the older story `old_disk_while_the_other_is_pause
 That host looks the same with its own disk as with an old one, so that story and T33 cannot both hold for a source who consents. The released stories of T33 gave no consent, since `--testnet` did not yet stand for it. The released behaviour was kept.
 
 **A second reader [agreed](../reviews/one-harness-second-reading.md#t57-t33-and-t20)** that T57 was the wrong test, and replaced it. This is a stated risk to which the source consents, as at `179b17f6`.
+
+**A third reader [opened it again](../reviews/weakened-promises.md).** Refusing cures it under any one fault, and costs only time. So it is a choice, and consent to a warning is not a fix.

@@ -230,6 +230,32 @@ class PublicationTest {
         }
     }
 
+    /** Only hosts 2 and 3 have the file, and host 4 takes the seat of 2 before any `publish`. */
+    @Test
+    void aNewHostThatTakesItsSeatEarlyCostsNoFile(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.stop(1);
+            newsroom.confirm(source, "tip", FILE);
+            stopChunks(newsroom);
+            newsroom.start(1);
+            newsroom.awaitState(1, Standing.State.SERVING);
+            newsroom.awaitState(newsroom.replace(2, Leaving.RETIRED), Standing.State.SERVING);
+            awaitWarning(newsroom, 2, "has been replaced");
+            assertThat(newsroom.publish().notes()).contains("Host 4 is still catching up.");
+            assertThat(newsroom.host(2).warnings().toString()).doesNotContain(DRAINED);
+
+            newsroom.stop(3);
+            newsroom.network.tap = (_, _, _) -> {};
+            Polling.await("the file to be copied from host 2", () -> {
+                newsroom.sync(ada);
+                return catchThrowable(() -> FakeNewsroom.attachment(ada, source)) == null;
+            });
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
     @Test
     void aHostSaysThatItWasRemovedAsSoonAsItHears(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {

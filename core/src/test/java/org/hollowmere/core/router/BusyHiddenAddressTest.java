@@ -8,6 +8,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class BusyHiddenAddressTest {
@@ -27,6 +28,15 @@ class BusyHiddenAddressTest {
         assertThat(inboundTunnelsUnderLoad(address, Integer.MAX_VALUE)).isLessThanOrEqualTo(PUBLISHED + FOR_TRANSFERS);
         assertThat(inboundTunnelsUnderLoad(network.relays.getLast().host(), PUBLISHED + FOR_TRANSFERS))
                 .isGreaterThan(PUBLISHED + FOR_TRANSFERS);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/uploads-draw-more-middle-hops.md")
+    void notEvenForTransfers() throws Refused {
+        Machine hidden = network.join(network.bootstrap());
+        hidden.becomeHiddenServer();
+
+        assertThat(inboundTunnelsUnderLoad(hidden.host(), PUBLISHED)).isEqualTo(PUBLISHED);
     }
 
     /** The most that it has had at once, published or not. The load ends early once that is over {@code enough}. */

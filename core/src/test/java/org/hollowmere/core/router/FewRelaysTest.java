@@ -25,6 +25,20 @@ class FewRelaysTest {
     @ParameterizedTest
     @CsvSource({"4, 0", "4, 1", "4, 2", "4, 3", "5, 0", "5, 1", "5, 2", "5, 3", "5, 4"})
     void aRestartedDestinationIsReachedInTime(int left, int restarted) throws Refused {
+        assertThat(failuresUntilReached(left, restarted)).isIn(List.of(), List.of(Reason.PEER_RESTARTED));
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/first-message-meets-the-old-run.md")
+    void andByTheFirstMessageAfterItIsReady() throws Refused {
+        for (int left = 4; left <= 5; left++) {
+            for (int restarted = 0; restarted < left; restarted++)
+                assertThat(new FewRelaysTest().failuresUntilReached(left, restarted))
+                        .isEmpty();
+        }
+    }
+
+    private List<Reason> failuresUntilReached(int left, int restarted) throws Refused {
         List<Machine> survivors = network.floodfills.subList(0, left);
         Machine home = survivors.get(restarted);
         Seed keys = home.host().keys;
@@ -41,8 +55,8 @@ class FewRelaysTest {
         // again.
         if (sender.deliveredAt.isEmpty()) sender.tell(receiver, new byte[100]);
 
-        assertThat(sender.failureReasons).isIn(List.of(), List.of(Reason.PEER_RESTARTED));
         assertThat(network.now() - restartedAt).isLessThan(45_000);
+        return sender.failureReasons;
     }
 
     /** A tunnel has three hops, and none may be its owner, which knows both ends. */

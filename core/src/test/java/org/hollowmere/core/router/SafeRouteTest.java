@@ -148,6 +148,35 @@ class SafeRouteTest {
         assertThat(laptop.hostUnpublished().destination().lacksSafeRoute()).isFalse();
     }
 
+    @Test
+    void aSavedGuardThatIsSurelyAFarEndIsNeverDialled() {
+        Machine laptop = laptop();
+        List<VirtualNetwork.Packet> packets = network.capture();
+        laptop.restartWithGuards(contacts(0, 1, 2, 7));
+        laptop.hostUnpublished();
+        network.run(5_000);
+
+        assertThat(packets)
+                .filteredOn(packet -> packet.from().equals(laptop.endpoint))
+                .isNotEmpty()
+                .noneMatch(packet -> packet.to().equals(lowestFirst.get(7).endpoint));
+    }
+
+    @Test
+    void norProbedIfItWasSavedAsDown() {
+        keepOnlyTheLowest(8);
+        List<Endpoint> relays =
+                lowestFirst.stream().map(relay -> relay.endpoint).toList();
+        List<VirtualNetwork.Packet> packets = network.capture();
+        deskWithGuardSavedAsDown(8);
+        network.run(30_000);
+
+        assertThat(packets)
+                .filteredOn(packet -> !relays.contains(packet.from()))
+                .isNotEmpty()
+                .noneMatch(packet -> packet.to().equals(relays.get(8)));
+    }
+
     /** Among five relays it has two guards, and the old one would fill up the four. */
     @Test
     void norCallWhileThatGuardHasSeenItStart() throws Refused {

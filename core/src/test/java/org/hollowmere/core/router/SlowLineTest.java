@@ -6,6 +6,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A router whose own line adds seconds to every round trip, as a full modem does. */
 @Tag("slow")
@@ -33,6 +34,12 @@ class SlowLineTest {
     void soIsAnUnlistedServerOnSuchALine() throws Refused {
         machine.becomeHiddenServer();
         assertReachedAfterRestart(3_200);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/round-trips-over-five-seconds.md")
+    void andIfARoundTripTakesOverFiveSeconds() throws Refused {
+        assertReachedAfterRestart(5_200);
     }
 
     private void assertReachedAfterRestart(int delayMillis) throws Refused {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The mailbox holds one stream's messages, each in a parcel, on a disk that is too full to delete them all at once. */
 @Timeout(240)
@@ -138,6 +139,17 @@ class AckQueueTest {
         List<Shown> left = Mail.read(mailbox.store());
         assertThat(left).isNotEmpty().hasSizeLessThan(MESSAGES - 1).hasSizeLessThanOrEqualTo(failed.get());
         assertThat(left.getFirst().message().seq()).as("no gap").isEqualTo(MESSAGES - left.size());
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/finished-acks-are-called-failed.md")
+    void andAllOfThoseDo() throws Exception {
+        disk.commitsLeft = 4;
+
+        daemon.loop().execute(() -> ackEachAndLeave(MESSAGES));
+        unanswered.await();
+
+        assertThat(failed).hasValue(Mail.read(mailbox.store()).size());
     }
 
     @Test

@@ -141,6 +141,20 @@ class RollbackTest {
     }
 
     @Test
+    void andKeepsTheOrderOfItsStreams() throws Exception {
+        send("first", 1_000);
+        byte[] before = Files.readAllBytes(file);
+        send("second", 1_001);
+        byte[] after = Files.readAllBytes(file);
+
+        for (int tear = 0; tear <= before.length; tear += 4096) {
+            restoreTornCopy(before, after, tear);
+            send("first", 2_000);
+            assertThat(send("second", 2_001)).containsExactly("a", "first", "second");
+        }
+    }
+
+    @Test
     void mailOfALaterRunComesLaterEvenIfTheNetworksTimeHasGoneBack() throws Exception {
         send("first", 1L << 40);
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that are cheap to send arrive several times as fast as a floodfill reads them. */
 @Tag("slow")
@@ -71,6 +72,13 @@ class RequestFloodTest {
         }
         network.run(3_000);
         assertThat(floodfill.router().status().storedRecords()).isEqualTo(STORES);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/shared-address.md")
+    void norThoseOfAnEndpointWhoseAddressItShares() throws Malformed {
+        assertThat(storedDuringAFloodFrom(new Endpoint(endpoint.endpoint.high(), endpoint.endpoint.low(), 1)))
+                .isEqualTo(STORES);
     }
 
     private byte[] post(byte[] part) {
