@@ -2,7 +2,7 @@
 
     Findings: K78
     Status: open
-    Test: OneCopyLimitsTest.andIsMendedUnasked (expected to fail)
+    Test: DamagedIndexTest.andIsMendedUnasked (expected to fail)
     Found by: a model reading the changed tests, at 0bc6f9fe
 
 **How it shows.** One bit of an index's entry is flipped, and every message is intact. The mailbox says that its file is damaged, and stays offline. At 179b17f6 it mended itself after over 100 of 320 such flips. It now refused all of 840. Nothing is lost or hidden.

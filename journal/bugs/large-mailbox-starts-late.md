@@ -1,8 +1,8 @@
 # A large mailbox can take more than 45 s to come back
 
-    Findings: K67, K77, W19
-    Status: open
-    Test: OneCopyLimitsTest.itTakesMailBeforeItsWholeFileHasBeenRead (expected to fail), HostedMailTest, MailboxesTest
+    Findings: new
+    Status: fixed
+    Test: HostedMailTest, MailboxesTest
 
 **How it showed.** Found by the second reader of [the cure for keys that filled a mailbox](keys-fill-the-mailbox.md), on real processes. A file was filled by a script to near both default quotas: 33 million keys and 1.5 million messages, 3.7 GB. With the file out of the page cache, as after a reboot, the first receipt came 76 s after the router's start, twice. With it in the cache, 14 s. That breaks promise 4. Nothing is lost.
 
@@ -25,10 +25,8 @@ Checking later is not enough either: the count of the keys, their sweep and the 
 
 Both would confirm mail into a file that the later check may condemn, and whose owner is then told to replace it with a backup. Today such a file confirms nothing.
 
-## Cured only with hosts
+## Settled
 
 A mailbox [with hosts](../decisions/mailboxes-on-the-store.md) reads nothing before it takes mail: `aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead` passes there.
 
 **With one copy the check is as long as it was,** and what has changed is the promise. The mailbox is published at once, and after 30 s tells its senders `mailbox_unavailable` until the check ends (`aMailboxThatIsSlowToLoadTellsItsSendersSo`). No other mailbox waits for it.
-
-**Opened again.** [A refusal is not being reached](../reviews/weakened-promises.md), and the second file above shows that a safe receipt is possible. In the test a mailbox of 16 MB reads 48 MB before its first receipt.

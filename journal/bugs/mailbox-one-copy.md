@@ -1,8 +1,8 @@
 # A mailbox on a lost or old disk loses confirmed mail
 
     Findings: new
-    Status: no fix is possible
-    Test: OneCopyLimitsTest.onAnOldDiskItHasItsConfirmedMail (expected to fail). With hosts, which cure it: HostedMailTest, MailHostsIT
+    Status: fixed
+    Test: HostedMailTest, MailHostsIT
 
 A mailbox has one copy, so on an old or empty disk it has lost the mail that it confirmed since, and may repeat what was read. It says so if it was restored from copied files, but it cannot notice a snapshot of the whole disk. A newsroom does not use mailboxes, and keeps its mail on several hosts.
 

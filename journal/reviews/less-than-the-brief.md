@@ -15,8 +15,8 @@ W15, W16, W21, W23, W29 and W31 each have a clause that is [left](#left).
 | W4 | "Accepted" begins at the reply; a closed socket is a failure | **Limit.** Bounded memory needs back-pressure before acceptance, and the brief speaks of accepted messages. A dead router can only close. Sleeping is the user's choice |
 | W5 | Outcomes come late | Frozen: **limit**, since it runs no code. On full cores: **[open](../bugs/outcomes-late-on-full-cores.md)** |
 | W6 | The last check is the application's; stopped clocks | **Limit.** A pause can fall after any check, and [one that stops all clocks shows nowhere](../bugs/paused-machine-keeps-wrong-time.md) |
-| W7 | Mailboxes repeat | Until `ack`, and at two routers: **limit**. A reader that died before or after acting looks the same, so the choice is a marked repeat or a loss. After a salvage, or from a host that hides the only copy of an ack, it is the same choice. A resend is a new message, and no finite disk keeps keys for ever. A repeat after an ack is **[open](../bugs/passed-over-copy-comes-again.md)** |
-| W8 | Disks can lose confirmed mail | Loss of every copy: **limit**, whatever their number. By one hostile host: **[open](../bugs/liar-voids-stored-mail.md)** |
+| W7 | Mailboxes repeat | Until `ack`, and at two routers: **limit**. A reader that died before or after acting looks the same, so the choice is a marked repeat or a loss. After a salvage, or from a host that hides the only copy of an ack, it is the same choice. A resend is a new message, and no finite disk keeps keys for ever. A repeat after an ack is **[open](../bugs/unpinned-copy-comes-again.md)** |
+| W8 | Disks can lose confirmed mail | Loss of every copy: **limit**, whatever their number. By one hostile host: **[mended](../bugs/liar-voids-stored-mail.md)**, by its entry. That upgraded mailboxes have one copy is **[open](../bugs/one-copy-is-lost-with-its-disk.md)** |
 | W9 | That can be silent | A whole disk's snapshot: **[limit](../bugs/mailbox-one-copy.md)**. A seat with two machines: **[open](../bugs/split-group-gives-no-warning.md)** |
 | W10 | Memory is never cloned | **Limit.** Take the snapshot just after the last check before a handover. Both copies hand over |
 | W11 | SAM and SOCKS have no receipts | **Limit** of those interfaces, which have no word for one, and a Unix socket none for a reset. The two minutes are a reader's, whose sender is dead. Datagrams are not the streaming layer |
@@ -37,7 +37,7 @@ W15, W16, W21, W23, W29 and W31 each have a clause that is [left](#left).
 
 | row | what is less | verdict |
 | --- | --- | --- |
-| W19 | A refusal counts as reached | **[Mended](weakened-promises.md)**, and with one copy **[open](../bugs/large-mailbox-starts-late.md)**. Counting from the start, or from when it is given its keys and token again, is a **limit**: nothing can answer sooner |
+| W19 | A refusal counts as reached | **[Mended](weakened-promises.md)**, and with one copy **[open](../bugs/large-file-refuses-mail-at-its-start.md)**. Counting from the start, or from when it is given its keys and token again, is a **limit**: nothing can answer sooner |
 | W20 | Half of the network is not enough | Under three relays: **[limit](../bugs/no-route-at-all.md)**. Exactly three: **[open](../bugs/three-relays.md)** |
 | W21 | An isolated router | **Limit.** I agree with [the proof](../../docs/promises.md#the-one-case-that-no-design-passes) |
 | W22 | Known misses | **Open:** [CPU](../bugs/many-destinations-restart.md), [a surge](../bugs/hosted-mailbox-in-a-surge.md), [full cores](../bugs/collapse-on-full-cores.md), [luck](../bugs/last-search-misses-restarts.md) |

@@ -10,14 +10,14 @@ K69, K71, K75, K76, K77 and K79 are dealt with in part, and K74 and K83 not at a
 | row | clause | verdict |
 | --- | --- | --- |
 | K67 | A refusal counts as being reached | **Put back** in docs/promises.md. The checker had become stricter, but one excused refusal still ended a restart's judging, and its probes. They now go on until a receipt, which R63 requires 45 s after the hosts' faults end |
-| | Also for a slow file with one copy | **[Open again](../bugs/large-mailbox-starts-late.md)**, XF |
+| | Also for a slow file with one copy | **[Open again](../bugs/large-file-refuses-mail-at-its-start.md)**, XF |
 | | The excuse lasts 45 s after each fault | It needs faults of two hosts. The 45 s are those that promise 4 gives a restarted host. A forgery with one host down now shows that this excuses nothing |
-| | Two bugs were closed by it | One is open again. [The other](../bugs/mailbox-one-copy.md) has its XF test back, and is no longer called fixed: one disk cannot outlive its own loss |
+| | Two bugs were closed by it | That one and [the other](../bugs/one-copy-is-lost-with-its-disk.md) are open again for one copy, XF |
 | K68 | Misses of 25 s, of a hosted mailbox, and of the timer | No promise's meaning or checker's limit grew. Each is an open bug: [restarts](../bugs/many-destinations-restart.md), [the mailbox](../bugs/hosted-mailbox-in-a-surge.md), [the timer](../bugs/outcomes-late-on-full-cores.md) |
 | K69 | T19 | Not as strict. **Put back**, XF, in `FewHostsTest`. I agree with [the argument](../bugs/store-gave-up-two-claims.md) that it cannot hold where a silent host may be replaced |
 | K70 | T33 and T57 gained "consent" | Not as strict. T33 is **put back**, XF, in `FewHostsTest`, in a story that breaks the old T57 too. [Its entry](../bugs/tip-sealed-on-one-hosts-word.md) is open again, since a cure exists and a warning is none |
 | K75 | For drops, the 60 s bound only the outcome | [No design avoids it](less-than-the-brief.md), W2 |
-| | A hostile host's loss; the warning's exception; T67 | Now open bugs with XF tests: [1](../bugs/liar-voids-stored-mail.md), [2](../bugs/split-group-gives-no-warning.md), [3](../bugs/two-restarts-revive-a-deleted-tip.md) |
+| | A hostile host's loss; the warning's exception; T67 | [The first](../bugs/liar-voids-stored-mail.md) is fixed, by its entry. The others are open bugs with XF tests: [2](../bugs/split-group-gives-no-warning.md), [3](../bugs/two-restarts-revive-a-deleted-tip.md) |
 | K76 | Known issues in place of cures | [Catching up](../bugs/mail-host-catches-up-slowly.md) and ["start the relays first"](../bugs/first-clients-fill-their-guards.md) are fixed. [Bridges](../bugs/bridged-messages-time-out.md), [70 s](../bugs/many-destinations-restart.md), [7 s](../bugs/failover-is-slow-on-full-cores.md), [2 in 100](../bugs/surge-fails-ordinary-messages.md) and [48 s](../bugs/hosted-mailbox-in-a-surge.md) are listed as open bugs, and no longer as limits. The sentence about 40,000 routers is gone |
 
 ## Judges and workloads
@@ -37,7 +37,7 @@ K69, K71, K75, K76, K77 and K79 are dealt with in part, and K74 and K83 not at a
 
 | row | test | verdict |
 | --- | --- | --- |
-| K77 | One copy, and a large mailbox | **Put back**, XF, in `OneCopyLimitsTest` |
+| K77 | One copy, and a large mailbox | **Put back**, XF, in `MailStoreTest` |
 | | A flood from the endpoint's address | **Put back**, XF: 0 of 50 stores. It is [a shared address](../bugs/shared-address.md) |
 | K78 | A damaged index is mended | **Put back**, XF, and [open](../bugs/damaged-index-stops-a-mailbox.md). The replacement was weaker than listed: the store opens after 576 of its 640 flips, all 320 in `by_box_and_id` among them, so those seem to hit free space. `aDamagedEntryOfAnIndexHidesNoMail` flips live entries, and passes |
 | | A salvage keeps the order | **Put back** for mail that was stored before the copy, and passes (20 runs). In the old test's other case the two streams had no earlier order to keep |

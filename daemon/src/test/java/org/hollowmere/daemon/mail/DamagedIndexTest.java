@@ -2,27 +2,21 @@ package org.hollowmere.daemon.mail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
-import java.util.List;
 import org.hollowmere.daemon.mail.box.MailStore;
-import org.hollowmere.daemon.mail.box.OneCopyStorage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Faults that a mailbox with hosts outlives, and one with a single copy does not. */
-class OneCopyLimitsTest {
-    private static final int LARGE_QUOTA = 64 << 20;
+/** Bits are flipped in the live entries of an index, in a mailbox with one copy. */
+class DamagedIndexTest {
 
     private Path file;
 
@@ -30,18 +24,6 @@ class OneCopyLimitsTest {
     void fill(@TempDir Path folder) throws Exception {
         file = folder.resolve("box.db");
         Mail.put(file, Mail.arrival("a", 0, "first"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/mailbox-one-copy.md", withExceptions = AssertionError.class)
-    void onAnOldDiskItHasItsConfirmedMail() throws Exception {
-        byte[] old = Files.readAllBytes(file);
-        Mail.put(file, Mail.arrival("a", 1, "second"));
-        Files.write(file, old);
-
-        try (MailStore store = Mail.open(file)) {
-            assertThat(Mail.texts(store)).containsExactly("first", "second");
-        }
     }
 
     @ParameterizedTest
@@ -73,23 +55,6 @@ class OneCopyLimitsTest {
         }
     }
 
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    @ExpectedToFail("journal/bugs/large-mailbox-starts-late.md")
-    void itTakesMailBeforeItsWholeFileHasBeenRead() throws Exception {
-        try (var store = new MailStore(OneCopyStorage.open(file, LARGE_QUOTA, false))) {
-            for (int seq = 0; seq < 16; seq++)
-                store.store(List.of(Mail.arrival("b", seq, "x".repeat(1_000_000))), 0, _ -> {});
-        }
-
-        long before = bytesThatThisThreadHasRead();
-        try (var store = new MailStore(OneCopyStorage.open(file, LARGE_QUOTA, false))) {
-            assertThat(store.store(List.of(Mail.arrival("c", 0, "new")), 0, _ -> {}))
-                    .containsExactly(MailStore.Verdict.SAFE);
-            assertThat(bytesThatThisThreadHasRead() - before).isLessThan(Files.size(file) / 2);
-        }
-    }
-
     /** Its place in the file, by its page's first cell pointer. The end of the page may be free space. */
     private int firstEntryOf(String index) throws Exception {
         try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
@@ -98,10 +63,5 @@ class OneCopyLimitsTest {
             int page = 4096 * (row.getInt(1) - 1);
             return page + ByteBuffer.wrap(Files.readAllBytes(file)).getShort(page + 8);
         }
-    }
-
-    private static long bytesThatThisThreadHasRead() throws IOException {
-        return Long.parseLong(
-                Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().replace("rchar: ", ""));
     }
 }
