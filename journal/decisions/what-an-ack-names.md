@@ -36,6 +36,14 @@ None was built.
 
 ## What it costs
 
+Simulated, in the lab's `World`, whose round trip takes about 0.9 s. Each figure is the range of three seeds' means over 20 short messages by address, in seconds. It includes [the cost of three signatures](../bugs/liar-voids-stored-mail.md).
+
+| | before | now | before, a host down | now, a host down |
+| --- | --- | --- | --- | --- |
+| until the receipt | 0.87 to 0.93 | 1.00 to 1.04 | 0.96 to 1.00 | 2.30 to 2.37 |
+| until a keyed message is shown | the same | 1.88 to 1.93 | the same | 3.28 to 3.32 |
+| the run's first such message | 0.84 to 1.12 | 5.28 to 5.87 | 0.99 to 1.10 | 5.29 to 5.50 |
+
 - A run's first keyed message waits for a ballot and a listing of the newest keys. Two readers at once take the ballot from each other.
 - Each run pins the unread keyed mail again: 68 bytes a message. Hosts allow a tenant twice the upkeep for that, and see when keyed mail is read.
 - Erasing mail with a reader's label takes two round trips, where it took one.

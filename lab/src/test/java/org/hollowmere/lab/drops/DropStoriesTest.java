@@ -399,7 +399,6 @@ class DropStoriesTest {
             Owner next = owner.onAnotherMachine();
             long took = world.await("the backlog", () -> next.read.size() == 60);
 
-            System.out.println("BACKLOG " + took);
             assertThat(took).as("virtual milliseconds").isLessThan(28_000);
         });
     }
