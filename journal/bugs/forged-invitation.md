@@ -13,6 +13,6 @@ It takes an application that passes a stranger's text as `to` or `address`, such
 
 The cure is to keep an invitation with the stream or lookup that was given it. Forgetting one that has found nothing is not enough, since a private site may only be offline.
 
-**Fix.** The site signs each invitation. The socket refuses any other, and a destination ignores it. A revoked reader's true invitation can still displace a good one, at a destination that is given both.
+**Fix.** The site signs each invitation. The socket refuses any other, and a destination ignores it. A revoked reader's true invitation could still displace a good one, [which was mended later](online-address-is-not-found.md).
 
 The signature first made an invitation too long for a SOCKS password. The site secret, which only locates the record, now has 128 bits.

@@ -14,7 +14,7 @@ import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.netdb.client.Aliases;
-import org.hollowmere.core.netdb.client.LookupClient;
+import org.hollowmere.core.netdb.client.Invitations;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -46,7 +46,7 @@ final class SleepingDestination implements Destination {
     private final Listener listener;
     private final Set<SleepingStream> waitingStreams = new LinkedHashSet<>();
     private final Queue<Lookup> waitingLookups = new ArrayDeque<>(0);
-    private final LinkedHashMap<Address, SiteInvitation> invitations = new LinkedHashMap<>(0);
+    private Invitations invitations = new Invitations();
     private @Nullable Call call;
 
     /** Whether the last call that hosted it had a use for it, as each has for the one that polls a mailbox. */
@@ -113,8 +113,7 @@ final class SleepingDestination implements Destination {
 
     @Override
     public void useInvitation(SiteInvitation invitation) {
-        invitations.putLast(invitation.site(), invitation);
-        if (invitations.size() > LookupClient.MAX_INVITATIONS) invitations.pollFirstEntry();
+        invitations.add(invitation);
         if (call != null) call.hosted.useInvitation(invitation);
     }
 
@@ -244,12 +243,17 @@ final class SleepingDestination implements Destination {
 
         Call() throws Refused {
             hosted = host.open(this);
-            invitations.values().forEach(hosted::useInvitation);
+            invitations.all().forEach(hosted::useInvitation);
         }
 
         void start(Lookup lookup) {
             lookups++;
             hosted.resolve(lookup.peer, lookup.newerThan, new Answer() {
+                @Override
+                public @Nullable SiteInvitation invitation() {
+                    return lookup.answer.invitation();
+                }
+
                 @Override
                 public boolean isUrgent() {
                     return lookup.answer.isUrgent();
@@ -277,6 +281,7 @@ final class SleepingDestination implements Destination {
 
         void end() {
             ended = true;
+            invitations = hosted.invitations();
             streams.values().removeIf(stream -> stream.unbindIfUnused() && waitingStreams.add(stream));
             hosted.close();
         }

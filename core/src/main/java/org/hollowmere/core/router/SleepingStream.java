@@ -1,6 +1,7 @@
 package org.hollowmere.core.router;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
@@ -15,6 +16,7 @@ final class SleepingStream implements Stream {
 
     private final SleepingDestination destination;
     private final Address peer;
+    private @Nullable SiteInvitation invitation;
     private @Nullable Stream bound;
 
     /** The shortest message for which the application awaits room. */
@@ -32,6 +34,11 @@ final class SleepingStream implements Stream {
     SleepingStream(SleepingDestination destination, Address peer) {
         this.destination = destination;
         this.peer = peer;
+    }
+
+    @Override
+    public void useOnly(SiteInvitation own) {
+        invitation = own;
     }
 
     @Override
@@ -152,7 +159,9 @@ final class SleepingStream implements Stream {
     }
 
     private Stream bind() throws Refused {
-        if (bound == null) bound = destination.bind(this);
+        if (bound != null) return bound;
+        bound = destination.bind(this);
+        if (invitation != null) bound.useOnly(invitation);
         return bound;
     }
 }

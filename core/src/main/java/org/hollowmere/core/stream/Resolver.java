@@ -2,7 +2,9 @@ package org.hollowmere.core.stream;
 
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.SlotSet;
+import org.jspecify.annotations.Nullable;
 
 /** Finds lease sets. */
 public interface Resolver {
@@ -13,7 +15,7 @@ public interface Resolver {
     long UNCACHED = Long.MIN_VALUE;
 
     /**
-     * Answers exactly once, within about ten seconds, and never from inside this call. The lease set is fresh at the
+     * Answers exactly once, within about ten seconds (twice that if it joins a lookup that is then denied), and never from inside this call. The lease set is fresh at the
      * moment of the answer and no longer, and has at least one lease. A cached one is used only if its version is above
      * {@code newerThan}; otherwise floodfills are asked, and their answer may be the same version again.
      */
@@ -30,6 +32,11 @@ public interface Resolver {
         /** Whether the application keeps asking for this peer, so that promise 4 waits for the answer. */
         default boolean isUrgent() {
             return false;
+        }
+
+        /** The only one to use, if the request came with one. */
+        default @Nullable SiteInvitation invitation() {
+            return null;
         }
 
         /** NOT_FOUND means that a quorum of replicas said so. TIMEOUT and NOT_READY are inconclusive. */

@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public interface Stream {
     default @Nullable String reader() {
         return null;
     }
+
+    /** Before its first message: it enters a private site with this authentic invitation, and none other that its destination has. */
+    default void useOnly(SiteInvitation invitation) {}
 
     /** Which of the peer's routers has a stream that we opened. It is known from the first {@link StreamListener#onDelivered}. */
     default Slot slot() {

@@ -15,6 +15,7 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.LookupClient;
 import org.hollowmere.core.netdb.record.Alias;
+import org.hollowmere.core.netdb.record.AliasSlot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
@@ -23,6 +24,7 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Aliases among whole routers, in virtual time that starts five minutes before midnight. */
 @Tag("slow")
@@ -50,6 +52,29 @@ class AliasTest {
         publish(owner, name);
         publish(open(ROUTERS - 3), name);
         assertThat(lookUp(name)).isEqualTo(owner.address());
+    }
+
+    @Test
+    void aSlotThatStrangersHaveFilledIsNoDenial() throws Refused {
+        assertThat(lookUp(squattedName())).isEqualTo(LookupClient.Failure.TIMEOUT);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/squatted-name-leads-nowhere.md")
+    void norDoesItHideTheOwner() throws Refused {
+        assertThat(lookUp(squattedName())).isInstanceOf(Address.class);
+    }
+
+    private Alias squattedName() throws Refused {
+        Destination owner = open(ROUTERS - 1);
+        Alias name = aliasOf(owner.address());
+        for (int i = 0; i < 2 * AliasSlot.MAX_ENTRIES + 8; i++) {
+            open(FLOODFILLS + i % (ROUTERS - FLOODFILLS)).aliases().publish(name, () -> {});
+        }
+        network.runFor(20_000);
+        owner.aliases().publish(name, () -> {});
+        network.runFor(10_000);
+        return name;
     }
 
     @Test

@@ -120,6 +120,7 @@ final class ApiSession {
         Optional<SiteInvitation> invitation = request.invitation("to");
         if (invitation.isPresent()) binding().destination().useInvitation(invitation.get());
         Recipient to = request.has("to") ? Recipient.parse(request.text("to")) : null;
+        if (invitation.isPresent()) to = new Recipient.PrivateSite(invitation.get());
         labelledStreams.send(request.label(), to, request.message(), binding(), request.reply());
     }
 

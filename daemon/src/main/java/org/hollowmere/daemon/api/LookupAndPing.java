@@ -54,7 +54,7 @@ final class LookupAndPing implements Destination.Listener {
         Consumer<Destination> action = from -> {
             lookups++;
             invitation.ifPresent(from::useInvitation);
-            from.resolve(address, Resolver.UNCACHED, new LookupAnswer(reply));
+            from.resolve(address, Resolver.UNCACHED, new LookupAnswer(reply, invitation.orElse(null)));
         };
         if (own != null) action.accept(own);
         else whenReady(new PendingRequest(action, reply));
@@ -68,7 +68,7 @@ final class LookupAndPing implements Destination.Listener {
         whenReady(new PendingRequest(
                 from -> {
                     invitation.ifPresent(from::useInvitation);
-                    ping(from, address, reply, askedAt);
+                    ping(from, address, invitation, reply, askedAt);
                 },
                 reply));
     }
@@ -129,9 +129,12 @@ final class LookupAndPing implements Destination.Listener {
         }
     }
 
-    private void ping(Destination from, Address address, ApiReply reply, long askedAt) {
+    private void ping(
+            Destination from, Address address, Optional<SiteInvitation> invitation, ApiReply reply, long askedAt) {
         try {
-            pings.start(from.connect(address), reply, askedAt);
+            Stream stream = from.connect(address);
+            invitation.ifPresent(stream::useOnly);
+            pings.start(stream, reply, askedAt);
         } catch (Refused e) {
             reply.reject(Rejection.of(e.reason()));
         }
@@ -144,9 +147,16 @@ final class LookupAndPing implements Destination.Listener {
 
     private final class LookupAnswer implements Resolver.Answer {
         private final ApiReply reply;
+        private final @Nullable SiteInvitation invitation;
 
-        LookupAnswer(ApiReply reply) {
+        LookupAnswer(ApiReply reply, @Nullable SiteInvitation invitation) {
             this.reply = reply;
+            this.invitation = invitation;
+        }
+
+        @Override
+        public @Nullable SiteInvitation invitation() {
+            return invitation;
         }
 
         @Override

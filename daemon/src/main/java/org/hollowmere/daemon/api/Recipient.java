@@ -38,6 +38,20 @@ sealed interface Recipient {
         }
     }
 
+    record PrivateSite(SiteInvitation invitation) implements Recipient {
+        @Override
+        public Stream connect(DestinationBinding from) throws Refused {
+            Stream stream = from.destination().connect(invitation.site());
+            stream.useOnly(invitation);
+            return stream;
+        }
+
+        @Override
+        public boolean isPeerOf(Stream stream) {
+            return new Online(invitation.site()).isPeerOf(stream);
+        }
+    }
+
     record AtDrop(DropAddress drop) implements Recipient {
         @Override
         public Stream connect(DestinationBinding from) throws Refused {

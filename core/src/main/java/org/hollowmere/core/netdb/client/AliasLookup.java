@@ -42,6 +42,7 @@ final class AliasLookup {
     private final Timer timer;
     private final long startedAt;
     private int rounds;
+    private long today;
     private long position;
     /** Only these can deny the alias. The others hold it only if the owner could not reach these. */
     private List<RouterInfo> nearest = List.of();
@@ -95,6 +96,8 @@ final class AliasLookup {
 
     /** Sends one round of requests. Returns how long the replies should take, or 0 if nothing could be sent. */
     private long ask(long day) {
+        if (day != today) saidNo.clear();
+        today = day;
         var slot = AliasSlot.of(env.crypto(), alias, day);
         position = slot.revealPrefix();
         List<RouterInfo> replicas =
@@ -124,6 +127,8 @@ final class AliasLookup {
                 return;
             }
         }
-        if (table.isSettledAround(position)) saidNo.add(replica.id());
+        // A full slot may have had no room for the true entry.
+        boolean denies = entries.size() < AliasSlot.MAX_ENTRIES && day == today;
+        if (denies && table.isSettledAround(position)) saidNo.add(replica.id());
     }
 }

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.time.ExpiringMap;
@@ -25,6 +26,9 @@ final class LeaseSetCache {
      */
     private static final long BUSY_REUSE_MILLIS = 3_000;
 
+    /** A lease set holds the secret of the invitation that decrypted it, so it serves no request with another. */
+    record Key(Address site, List<SiteInvitation> invitations) {}
+
     private record Known(FreshnessSignature freshness, LeaseSet leaseSet, SlotSet others, long heardAt) {
         int slot() {
             return freshness.slot().number();
@@ -34,20 +38,20 @@ final class LeaseSetCache {
     private final Environment env;
 
     /** The slot that was heard of last comes first. */
-    private final ExpiringMap<Address, List<Known>> byAddress;
+    private final ExpiringMap<Key, List<Known>> byKey;
 
     LeaseSetCache(Environment env) {
         this.env = env;
-        byAddress = new ExpiringMap<>(env.timers(), FreshnessSignature.GOOD_FOR_MILLIS, MAX_ADDRESSES);
+        byKey = new ExpiringMap<>(env.timers(), FreshnessSignature.GOOD_FOR_MILLIS, MAX_ADDRESSES);
     }
 
     /** Keeps a verified lease set, unless its slot has a newer one. Returns the one kept, or null if this one is unusable. */
     @Nullable
-    LeaseSet put(Address address, FreshnessSignature freshness, LeaseSet leaseSet, SlotSet others) {
+    LeaseSet put(Key key, FreshnessSignature freshness, LeaseSet leaseSet, SlotSet others) {
         var newest = new Known(freshness, leaseSet, others, env.now());
         if (!isUsable(newest)) return null;
         var next = new ArrayList<Known>(1);
-        for (Known old : usable(address)) {
+        for (Known old : usable(key)) {
             if (old.slot() != newest.slot()) {
                 next.add(old);
             } else if (!freshness.isNewerThan(old.freshness)) {
@@ -56,34 +60,30 @@ final class LeaseSetCache {
             }
         }
         next.addFirst(newest);
-        byAddress.put(address, next);
+        byKey.put(key, next);
         return newest.leaseSet;
-    }
-
-    void forget(Address address) {
-        byAddress.remove(address);
     }
 
     /** A lease set of one of those slots. */
     @Nullable
-    LeaseSet get(Address address, SlotSet wanted) {
-        return first(address, known -> wanted.has(known.slot()));
+    LeaseSet get(Key key, SlotSet wanted) {
+        return first(key, known -> wanted.has(known.slot()));
     }
 
     /** The same, if it is recent enough to save a lookup. */
     @Nullable
-    LeaseSet reusable(Address address, SlotSet wanted) {
+    LeaseSet reusable(Key key, SlotSet wanted) {
         return first(
-                address,
+                key,
                 known -> wanted.has(known.slot())
                         && !(known.leaseSet.isBusy() && env.now() - known.heardAt > BUSY_REUSE_MILLIS));
     }
 
     /** Without its expired leases, and with every other slot that is known of. */
-    private @Nullable LeaseSet first(Address address, Predicate<Known> suits) {
+    private @Nullable LeaseSet first(Key key, Predicate<Known> suits) {
         LeaseSet first = null;
         SlotSet slots = SlotSet.NONE;
-        for (Known known : usable(address)) {
+        for (Known known : usable(key)) {
             if (first == null && suits.test(known)) first = known.leaseSet;
             slots = slots.with(SlotSet.of(known.slot())).with(known.others);
         }
@@ -93,8 +93,8 @@ final class LeaseSetCache {
         return first.with(live, others);
     }
 
-    private List<Known> usable(Address address) {
-        List<Known> all = byAddress.get(address);
+    private List<Known> usable(Key key) {
+        List<Known> all = byKey.get(key);
         return all == null ? List.of() : all.stream().filter(this::isUsable).toList();
     }
 

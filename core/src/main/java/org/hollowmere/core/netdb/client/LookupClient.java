@@ -43,6 +43,11 @@ public final class LookupClient {
             return SlotSet.ALL;
         }
 
+        /** The only one to use, if the request came with one. */
+        default @Nullable SiteInvitation invitation() {
+            return null;
+        }
+
         /** Whether the lookup passes those that wait for a congestion window. */
         default boolean isUrgent() {
             return false;
@@ -51,17 +56,13 @@ public final class LookupClient {
 
     private static final int MAX_AT_ONCE = 512;
 
-    /** The one that was given longest ago is forgotten for another. */
-    public static final int MAX_INVITATIONS = 256;
-
     /**
      * How long a negative result is cached. Two lying cache nodes can hide a restart for this long, so it is well under
      * the 45 s of promise 4.
      */
     private static final long NEGATIVE_CACHE_MILLIS = 30_000;
 
-    private record Query(
-            Address address, SlotSet wanted, @Nullable SiteInvitation invitation) {}
+    private record Query(LeaseSetCache.Key key, SlotSet wanted) {}
 
     private record Waiter(long newerThan, boolean mayUseCache, long requestedAt, Listener listener) {}
 
@@ -71,10 +72,10 @@ public final class LookupClient {
     private final LookupObserver observer;
     private final LeaseSetCache cache;
     /** Recent negative results that a quorum of replicas confirmed. */
-    private final ExpiringMap<Address, Failure> negativeCache;
+    private final ExpiringMap<LeaseSetCache.Key, Failure> negativeCache;
 
     private final Map<Query, Pending> pending = new LinkedHashMap<>();
-    private final LinkedHashMap<Address, SiteInvitation> invitations = new LinkedHashMap<>(0);
+    private final Invitations invitations = new Invitations();
 
     public LookupClient(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, LookupObserver observer) {
         this.env = env;
@@ -99,13 +100,13 @@ public final class LookupClient {
         if (invitation.isAuthentic(env.crypto())) useInvitation(invitation);
     }
 
-    /** Later lookups of its site use it, in place of any other. */
+    /** For later lookups of its site that bring none. */
     public void useInvitation(SiteInvitation invitation) {
-        if (invitation.equals(invitations.putLast(invitation.site(), invitation))) return;
-        cache.forget(invitation.site());
-        negativeCache.remove(invitation.site());
-        if (invitations.size() > MAX_INVITATIONS)
-            cache.forget(invitations.pollFirstEntry().getKey());
+        invitations.add(invitation);
+    }
+
+    public Invitations invitations() {
+        return invitations;
     }
 
     public void onNack(long target, Nack nack) {
@@ -119,8 +120,10 @@ public final class LookupClient {
     }
 
     private void begin(Address address, Waiter waiter) {
-        var query = new Query(address, waiter.listener.wanted(), invitations.get(address));
-        LeaseSet cached = cache.reusable(address, query.wanted);
+        SiteInvitation own = waiter.listener.invitation();
+        var key = new LeaseSetCache.Key(address, own == null ? invitations.to(address) : List.of(own));
+        var query = new Query(key, waiter.listener.wanted());
+        LeaseSet cached = cache.reusable(query.key, query.wanted);
         Pending lookup = pending.get(query);
         if (cached != null && waiter.mayUseCache && cached.version() > waiter.newerThan) {
             observer.onResolved(address, cached, waiter.requestedAt, true);
@@ -146,6 +149,7 @@ public final class LookupClient {
         private final Query query;
         private final Address address;
         private final DailyKeys keys;
+        private final long startedAt = env.now();
         private boolean heard;
 
         /** The slots whose authentic records our invitation does not decrypt. */
@@ -153,12 +157,13 @@ public final class LookupClient {
 
         Pending(Query query, Waiter first) throws Malformed {
             this.query = query;
-            this.address = query.address;
+            this.address = query.key.site();
             waiters.add(first);
             long day = DailyKeys.day(env.time().now());
-            keys = query.invitation == null
+            keys = query.key.invitations().isEmpty()
                     ? DailyKeys.of(env.crypto(), address, day)
-                    : DailyKeys.ofPrivateSite(env.crypto(), query.invitation.siteSecret(), day);
+                    : DailyKeys.ofPrivateSite(
+                            env.crypto(), query.key.invitations().getFirst().siteSecret(), day);
             var key = new BlindedKey(env.crypto().blind(address.reveal(), keys.blindingFactor()));
             search = new Lookup(env, table, tunnelRpc, key, this);
         }
@@ -195,9 +200,10 @@ public final class LookupClient {
         @Override
         public void onLateRecord(NetDbReply.Found found) {
             SlotSet slot = SlotSet.of(found.record().freshness().slot().number());
-            LeaseSet known = cache.get(address, slot);
+            LeaseSet known = cache.get(query.key, slot);
             boolean isNewer = known != null && found.record().freshness().version() > known.version();
-            boolean isOfUse = !heard || isNewer || (!found.others().isEmpty() && cache.reusable(address, slot) == null);
+            boolean isOfUse =
+                    !heard || isNewer || (!found.others().isEmpty() && cache.reusable(query.key, slot) == null);
             if (!isOfUse || keep(found) == null) return;
             heard = true;
             Pending next = pending.get(query);
@@ -207,8 +213,8 @@ public final class LookupClient {
         @Override
         public boolean completeWithKnownRecord() {
             if (!heard) return false;
-            LeaseSet leaseSet = cache.get(address, query.wanted);
-            if (leaseSet == null) leaseSet = cache.get(address, SlotSet.ALL);
+            LeaseSet leaseSet = cache.get(query.key, query.wanted);
+            if (leaseSet == null) leaseSet = cache.get(query.key, SlotSet.ALL);
             if (leaseSet == null) return false;
             pending.remove(query);
             for (Waiter waiter : waiters) {
@@ -224,7 +230,7 @@ public final class LookupClient {
         @Override
         public boolean failWithoutReplicas() {
             // Any floodfill can be a cache node, so "not found" always takes the replicas' word.
-            boolean lapsed = isRefresh() || negativeCache.get(address) == Failure.LAPSED;
+            boolean lapsed = isRefresh() || negativeCache.get(query.key) == Failure.LAPSED;
             if (lapsed) fail(Failure.LAPSED);
             return lapsed;
         }
@@ -236,12 +242,12 @@ public final class LookupClient {
 
         @Override
         public boolean isFirstContact() {
-            return !isRefresh() && !negativeCache.has(address);
+            return !isRefresh() && !negativeCache.has(query.key);
         }
 
         @Override
         public void onFailed(Failure failure) {
-            if (failure == Failure.NOT_FOUND || failure == Failure.LAPSED) negativeCache.put(address, failure);
+            if (failure == Failure.NOT_FOUND || failure == Failure.LAPSED) negativeCache.put(query.key, failure);
             fail(failure);
         }
 
@@ -253,25 +259,41 @@ public final class LookupClient {
             search.stop();
             if (completeWithKnownRecord()) return;
             pending.remove(query);
-            for (Waiter waiter : waiters) waiter.listener.onFailed(failure);
+            for (Waiter waiter : waiters) {
+                // The denials may be older than a request that joined, and the address may have come online in between.
+                if (failure == Failure.NOT_FOUND && waiter.requestedAt > startedAt) begin(address, waiter);
+                else waiter.listener.onFailed(failure);
+            }
         }
 
         /** Verifies and caches a record. Returns the newest now known of its slot, or null if this one is unusable. */
         private @Nullable LeaseSet keep(NetDbReply.Found found) {
             LeaseRecord record = found.record();
-            Seed readerSecret = query.invitation == null ? null : query.invitation.readerSecret();
+            if (!record.isAuthentic(env.crypto())) return null;
+            LeaseSet leaseSet = query.key.invitations().isEmpty() ? decrypt(record, null) : decryptAsReader(record);
+            if (leaseSet == null) return null;
+            LeaseSet newest = cache.put(query.key, record.freshness(), leaseSet, found.others());
+            if (newest != null) negativeCache.remove(query.key);
+            return newest;
+        }
+
+        private @Nullable LeaseSet decryptAsReader(LeaseRecord record) {
+            for (SiteInvitation invitation : query.key.invitations()) {
+                LeaseSet leaseSet = decrypt(record, invitation.readerSecret());
+                if (leaseSet == null) continue;
+                invitations.onAdmitted(invitation);
+                return leaseSet;
+            }
+            if (record.freshness().isFresh(env.time().latest()))
+                closedToUs =
+                        closedToUs.with(SlotSet.of(record.freshness().slot().number()));
+            return null;
+        }
+
+        private @Nullable LeaseSet decrypt(LeaseRecord record, @Nullable Seed readerSecret) {
             try {
-                if (!record.isAuthentic(env.crypto())) return null;
-                LeaseSet newest = cache.put(
-                        address, record.freshness(), keys.decrypt(env.crypto(), record, readerSecret), found.others());
-                if (newest != null) negativeCache.remove(address);
-                return newest;
+                return keys.decrypt(env.crypto(), record, readerSecret);
             } catch (Malformed _) {
-                if (readerSecret != null
-                        && record.freshness().isFresh(env.time().latest())) {
-                    closedToUs =
-                            closedToUs.with(SlotSet.of(record.freshness().slot().number()));
-                }
                 return null;
             }
         }

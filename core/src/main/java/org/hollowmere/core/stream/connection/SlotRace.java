@@ -7,6 +7,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.SessionManager;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.stream.Reason;
@@ -40,6 +41,9 @@ final class SlotRace {
     /** The stream that it runs for. */
     interface Host {
         Address peer();
+
+        @Nullable
+        SiteInvitation invitation();
 
         void wake();
 
@@ -172,6 +176,11 @@ final class SlotRace {
         @Override
         public SlotSet wanted() {
             return SlotSet.ALL.without(known);
+        }
+
+        @Override
+        public @Nullable SiteInvitation invitation() {
+            return host.invitation();
         }
 
         @Override

@@ -8,6 +8,7 @@ import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SessionManager;
+import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.stream.Bottleneck;
@@ -80,6 +81,7 @@ final class StreamConnection
     /** Only until one of the peer's several routers has answered. There is no sender meanwhile. */
     private @Nullable SlotRace race;
 
+    private @Nullable SiteInvitation invitation;
     private Slot slot = Slot.SOLE;
     private long slotCheckAt = Long.MIN_VALUE;
     private long incarnation;
@@ -161,6 +163,16 @@ final class StreamConnection
     @Override
     public SlotSet wanted() {
         return slot.shared() ? SlotSet.of(slot.number()) : SlotSet.ALL;
+    }
+
+    @Override
+    public void useOnly(SiteInvitation own) {
+        invitation = own;
+    }
+
+    @Override
+    public @Nullable SiteInvitation invitation() {
+        return invitation;
     }
 
     @Override
@@ -294,7 +306,8 @@ final class StreamConnection
 
     void onFoundByAnother(LeaseSet found) {
         if (ended || !lookups.isPutOff()) return;
-        if (found.version() > version) learn(found);
+        boolean isOurs = invitation == null || invitation.readerSecret().equals(found.readerSecret());
+        if (isOurs && found.version() > version) learn(found);
         else context.streamTable().awaitLookup(this);
     }
 

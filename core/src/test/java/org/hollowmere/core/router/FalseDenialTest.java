@@ -1,0 +1,160 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.Readers;
+import org.hollowmere.core.garlic.SiteInvitation;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Resolver;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Endpoint;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An address that is online is not called absent. */
+@Tag("slow")
+final class FalseDenialTest {
+    private final VirtualNetwork network = new VirtualNetwork(12, 12);
+    private final Seed keys = Seed.generate(network.random);
+    private final Address address = keys.address(network.crypto);
+    private final Readers.Invited ada = new Readers.Invited("ada", Seed.generate(network.random));
+    private final Readers.Invited ben = new Readers.Invited("ben", Seed.generate(network.random));
+    private final List<Object> answers = new ArrayList<>();
+
+    @Test
+    void toThoseWhoAskOnceItIsReadyWhileEarlierLookupsAreOpen() {
+        Machine far = network.relays.getLast();
+        far.becomePersonalRouter();
+        hearLate(far);
+        App reader = far.hostUnpublished();
+        network.run(60_000);
+        for (int draw = 0; draw < 10; draw++) {
+            Seed fresh = Seed.generate(network.random);
+            for (int early = 0; early < 15 * draw; early++, network.run(20))
+                lookUp(reader, fresh.address(network.crypto), new ArrayList<>());
+            App site = network.relays.get(draw).open(fresh);
+            for (int asked = 0; asked < 40; network.run(20)) {
+                boolean counts = site.destination().isReady();
+                lookUp(reader, site.destination().address(), counts ? answers : new ArrayList<>());
+                if (counts) asked++;
+            }
+        }
+        network.runUntil(() -> answers.size() == 400);
+        assertThat(answers).filteredOn(Reason.class::isInstance).isEmpty();
+    }
+
+    @Test
+    void norByItsBareAddressAfterARevokedInvitation() throws Refused {
+        App site = site(ada);
+        App visitor = network.relays.getLast().hostUnpublished();
+        send(visitor, ben);
+        send(visitor, ada);
+        network.run(10_000);
+        assertThat(site.readers).containsExactly("ada");
+        send(visitor, ben);
+        visitor.connect(site).send(new Message(new byte[1]));
+        network.run(10_000);
+
+        assertThat(site.readers).containsExactly("ada", "ada");
+        assertThat(visitor.failureReasons).containsExactly(Reason.NOT_FOUND, Reason.NOT_FOUND);
+    }
+
+    @Test
+    void eachStreamEntersWithItsOwnInvitation() throws Refused {
+        App site = site(ada, ben);
+        App visitor = network.relays.getLast().hostUnpublished();
+        send(visitor, ada);
+        send(visitor, ben);
+        network.run(10_000);
+        assertThat(site.readers).containsExactlyInAnyOrder("ada", "ben");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/not-found-in-a-partition.md")
+    void norAcrossAPartitionOfOverTenMinutes() {
+        App site = network.relays.getFirst().host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        var west = new HashSet<Endpoint>();
+        for (List<Machine> machines : List.of(network.floodfills, network.relays)) {
+            machines.subList(0, 6).forEach(machine -> west.add(machine.endpoint));
+            machines.forEach(machine -> hearOnlyOwnSide(machine, west));
+        }
+        network.run(780_000);
+        for (int ask = 0; ask < 5; ask++, network.run(5_000))
+            lookUp(reader, site.destination().address(), answers);
+        assertThat(answers).doesNotContain(Reason.NOT_FOUND);
+    }
+
+    /** Denials are then still on their way when the record has been acknowledged. */
+    private void hearLate(Machine machine) {
+        var line = new ArrayDeque<VirtualNetwork.Packet>();
+        network.settle(machine.endpoint, new VirtualNetwork.Resident() {
+            @Override
+            public void hear(VirtualNetwork.Packet packet) {
+                line.add(packet);
+            }
+
+            @Override
+            public void turn() {
+                while (!line.isEmpty() && line.element().sentAt() + 400 <= network.now()) machine.hear(line.remove());
+                machine.turn();
+            }
+        });
+    }
+
+    private void hearOnlyOwnSide(Machine machine, Set<Endpoint> west) {
+        network.settle(machine.endpoint, new VirtualNetwork.Resident() {
+            @Override
+            public void hear(VirtualNetwork.Packet packet) {
+                if (west.contains(packet.from()) == west.contains(packet.to())) machine.hear(packet);
+            }
+
+            @Override
+            public void turn() {
+                machine.turn();
+            }
+        });
+    }
+
+    private App site(Readers.Invited... invited) {
+        App site = network.relays.getFirst().open(keys);
+        site.destination().admitOnly(Readers.of(network.crypto, keys, List.of(invited)));
+        network.run(60_000);
+        return site;
+    }
+
+    /** As the application socket does. */
+    private void send(App visitor, Readers.Invited as) throws Refused {
+        Seed siteSecret = Readers.of(network.crypto, keys, List.of()).siteSecret();
+        SiteInvitation invitation = SiteInvitation.sign(network.crypto, keys, siteSecret, as.secret());
+        visitor.destination().useInvitation(invitation);
+        Stream stream = visitor.destination().connect(address);
+        stream.useOnly(invitation);
+        stream.send(new Message(new byte[1]));
+    }
+
+    private static void lookUp(App reader, Address address, List<Object> answers) {
+        reader.destination().resolve(address, Resolver.UNCACHED, new Resolver.Answer() {
+            @Override
+            public void onFound(LeaseSet leaseSet) {
+                answers.add(leaseSet.version());
+            }
+
+            @Override
+            public void onFailed(Reason reason) {
+                answers.add(reason);
+            }
+        });
+    }
+}
