@@ -712,12 +712,11 @@ class HostedMailTest extends MailStories {
 
         MailFiles.Plan plan = files.plan("box", Placement.AS_BEFORE);
         assertThat(plan.token()).isNull();
-        if (why.contains("meanwhile"))
-            assertThat(store.storage()
-                            .list(Storage.Section.PARCELS, Position.START)
-                            .items())
+        try (Storage hosted = open(plan.keys(), token)) {
+            assertThat(hosted.list(Storage.Section.PARCELS, Position.START).items())
                     .as("what uses the quota")
                     .isEmpty();
+        }
         try (var old = new MailStore(files.openOneCopy(plan))) {
             assertThat(Mail.texts(old)).hasSize(6);
             old.remove(Map.of("a", 0L, "b", 0L, "c", 1L), 0, start);
