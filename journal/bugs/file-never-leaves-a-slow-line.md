@@ -14,7 +14,7 @@ Whoever has least under way goes first, and a short text passes the shared windo
 
 **What failed.** One window for all, with parts of 60 KiB, passed in virtual time, and on real routers had stored under half after 400 s. The line was not the limit. At `--up-kbit 512` on loopback, one such part alone took 8 to 33 s where the line needs 3,
 and at 128 kbit/s one of 70 kB timed out. Two recipients at once took no longer than one. Switching off the uplink's contention changed nothing.
-From reading, an outbound tunnel reports its own line's queue as a relay's, which shuts the window for transfers for seconds. The eight people now have the file after 220 s and 7.6 MB, but [128 kbit/s is still too slow](transfers-leave-a-slow-line-idle.md).
+From reading, an outbound tunnel reports its own line's queue as a relay's, which shuts the window for transfers for seconds. The eight people now have the file after 220 s and 7.6 MB, but [128 kbit/s was still too slow](transfers-leave-a-slow-line-idle.md).
 
 **Cost.** A fast line takes five round trips to reach 1 MiB. Hosts that do not answer can hold up other people's files for 52 s at a time while the shared window is one part.
 The router still admits letters by a fixed window for each drop, so another application that offers too much fares as the chat did.

@@ -317,6 +317,11 @@ public final class Links {
         return context.uplink().contentionMillis();
     }
 
+    /** Whether no frame waits for the uplink. */
+    public boolean isIdle() {
+        return context.uplink().isIdle();
+    }
+
     /** Until {@code time}, the router's own tunnels get most of a saturated uplink. Used while the relay sheds load. */
     public void favourOwnTunnelsUntil(long time) {
         context.uplink().favourOwnUntil(time);

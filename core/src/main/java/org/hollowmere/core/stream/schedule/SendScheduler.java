@@ -150,15 +150,18 @@ public final class SendScheduler {
     /**
      * Transfers give way to a queue that others have on our line: it serves tunnels in turn, so one that carries little meets no
      * queue, even when a crowd of such fills it. But they may always go as fast as the destination's short messages lately
-     * did. Those cause reports too, which would keep an idle window shut for ever.
+     * did. Those cause reports too, which would keep an idle window shut for ever. And unlike a relay's queue, that of
+     * our own line can be seen to have gone, so they need not wait to be sure.
      */
     private void weighTransfers() {
         long queueMillis = env.tunnels().uplinkContentionMillis();
+        double least =
+                Math.max(shortMessages.perSecond(env.now()), env.tunnels().idleBytesPerSecond());
         List<Tunnel.Outbound> tunnels = env.tunnels().outbound();
         for (Tunnel.Outbound tunnel : tunnels) {
             CongestionWindow window = tunnel.window(Lane.TRANSFERS);
             if (queueMillis >= CoDel.TARGET_MILLIS) window.onQueue(queueMillis, tunnel.roundTripMillis());
-            window.carryAtLeast(shortMessages.perSecond(env.now()) / tunnels.size());
+            window.carryAtLeast(least / tunnels.size());
         }
     }
 

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that a router's destinations have to share: its guards, its links to them, and its view of relays. */
 public final class CircuitManager {
+    /** The uplink holds best-effort frames back while it is this far behind. */
+    private static final long BUSY_UPLINK_MILLIS = 10;
+
     /** In a small network, relays that come or go change the roles of others, even while nothing is being built. */
     private static final long REVIEW_ROLES_MILLIS = 5_000;
 
@@ -242,6 +245,14 @@ public final class CircuitManager {
 
     long uplinkContentionMillis() {
         return links.contentionMillis();
+    }
+
+    boolean isUplinkBusy() {
+        return links.queueDelayMillis(Link.Priority.BEST_EFFORT) >= BUSY_UPLINK_MILLIS;
+    }
+
+    double idleBytesPerSecond() {
+        return links.isIdle() ? links.knownCapacityKbit() * 1000 / 8.0 : 0;
     }
 
     CellPriority ownPriorities() {

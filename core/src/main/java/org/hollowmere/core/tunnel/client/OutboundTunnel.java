@@ -134,6 +134,11 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     @Override
     void onCongestion(long queueMillis, Contact hop) {
+        pool.onQueueBeyondOwnLine();
+        onQueueAt(queueMillis, hop);
+    }
+
+    private void onQueueAt(long queueMillis, Contact hop) {
         onQueue(queueMillis);
         super.onCongestion(queueMillis, hop);
     }
@@ -178,7 +183,8 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     @Override
     public void onCongested(long waitMillis) {
-        onCongestion(waitMillis, circuit.hops.getFirst());
+        if (pool.isOwnLineBusy()) onQueueAt(waitMillis, circuit.hops.getFirst());
+        else onCongestion(waitMillis, circuit.hops.getFirst());
     }
 
     private void offerRoom() {

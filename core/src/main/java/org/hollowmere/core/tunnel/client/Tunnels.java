@@ -47,6 +47,11 @@ public interface Tunnels {
         return 0;
     }
 
+    /** What our own line carries, if nothing waits for it now and no relay has lately reported a queue. Otherwise 0. */
+    default double idleBytesPerSecond() {
+        return 0;
+    }
+
     /** Whether hops on at least half of the inbound tunnels have reported a queue in the last second. */
     boolean isInboundCongested();
 
