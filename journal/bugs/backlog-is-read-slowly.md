@@ -1,8 +1,9 @@
 # A drop's large backlog is read at only about 60 messages a second
 
     Findings: new
-    Status: open
-    Test: verify/harness/run drops two
+    Status: fixed
+    Test: DropStoriesTest.aBacklogOnAFastLineTakesFewRoundTrips, verify/harness/run drops two
+    Found by: the harness, at 42c14851
 
 R90 broke at 42c14851, with seed 93001. A tenth of the cores' time was idle. Every message came, once and in order.
 
@@ -11,4 +12,9 @@ R90 broke at 42c14851, with seed 93001. A tenth of the cores' time was idle. Eve
 | `two` | two owners, each on a new machine | 7,780 and 7,750 messages | 124 s and **134 s** | 128 s |
 | `five` | five owners, likewise | 3,017 to 4,849 | 70 to 101 s | 128 s |
 
-The limit is the harness's own, and no document states it. The cause was not traced. A reader gets [at most 256 KiB, or one message, in each round trip](../../docs/application-socket.md#drops), and a few of these messages had 150 kB or 1 MB.
+The limit is the harness's own, and no document states it.
+
+**Cause.** A page had at most 256 KiB, and each took a round trip.
+
+**Fix.** Pages grow to 960 KiB while they take under 3 s. In virtual time, 6 MB take 16 s where they took 37. On real processes at e4260422, `two` read 2,439 and 4,262 messages in 17 s and 30 s, or about 140 a second, on busy cores. Those backlogs were smaller than the ones above.
+A host now holds up to 960 KiB for one scan's answer.

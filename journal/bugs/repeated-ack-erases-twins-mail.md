@@ -17,5 +17,4 @@ Readers at two routers have each used the label 1. One acknowledges its answer, 
 
 **Fix.** The last option, with routers in place of times: [a label names a stream only if it can mean no other](../decisions/what-an-ack-names.md). Otherwise the stream is shown under a label of the router's, and the ack gets `bad_request`. It costs one more write in each ack of an answer.
 
-**What no rule can tell apart.** A label that is used again *at the router where its earlier mail was erased*, or by a reader that connected afterwards at the router that gets the old ack, names the new stream. The hosts then hold the same as for one program that counts from 1 at each start, whose acks must work.
-Nor is a use remembered for over eight days, across `delete_mailbox`, or from before a move or an upgrade. The search's model allows exactly these.
+**A wrong guess.** At first a label that was used again where its earlier mail had been erased held at every router. Seed 10318 lost a message so, and it now holds only at that one. [There the bug remains](old-ack-names-a-reused-label.md).

@@ -52,4 +52,4 @@ Simulated, in the lab's `World`, whose round trip takes about 0.9 s. Each figure
 ## What is left
 
 - A keyed message that is shown while hosts refuse pins can be [shown again after its ack](../bugs/unpinned-copy-comes-again.md).
-- [The labels that no rule can tell apart](../bugs/repeated-ack-erases-twins-mail.md).
+- [The labels that no rule can tell apart](../bugs/old-ack-names-a-reused-label.md).

@@ -608,6 +608,31 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void norOneThatTookTheLabelWhereTheFirstAckWasDone() throws Exception {
+        assertThat(afterAnOldAckForALabelUsedAgain(7, 8)).containsExactly("for the other reader");
+    }
+
+    @Test
+    @ExpectedToFail("There it is the same request as the new reader's own ack after a restart")
+    void norAtThatVeryRouter() throws Exception {
+        assertThat(afterAnOldAckForALabelUsedAgain(7, 7)).containsExactly("for the other reader");
+    }
+
+    private List<String> afterAnOldAckForALabelUsedAgain(long usedAt, long sentTo) throws Exception {
+        try (var run = new MailStore(open(), usedAt)) {
+            run.store(List.of(stored(1L, 0, "own")), start + MINUTE, _ -> {});
+            run.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+        }
+        try (var run = new MailStore(open(), usedAt)) {
+            run.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        try (var run = new MailStore(open(), sentTo)) {
+            run.remove(Map.of("1", 0L), 0, start);
+            return Mail.texts(run);
+        }
+    }
+
+    @Test
     void aRouterThatUsesALabelAgainKeepsItAcrossRestarts() throws Exception {
         for (int round = 0; round < 2; round++) {
             try (var run = new MailStore(open(), 7)) {

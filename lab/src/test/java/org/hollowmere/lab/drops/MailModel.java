@@ -98,6 +98,7 @@ final class MailModel {
         void onAsked(String label, List<Copy> answers) {
             log(this + " asks under " + label);
             questions.add(new Question(this, label, answers));
+            for (Ack ack : acks) if (!ack.isDone) ack.consider(questions.getLast());
         }
 
         /** No program means another connection's stream by a label of its own that it is using here. */
@@ -133,7 +134,8 @@ final class MailModel {
         private final Showing upTo;
         private final Connection on;
 
-        private final List<Question> successors;
+        private final List<Question> successors = new ArrayList<>();
+        private boolean isDone;
         private final List<Mail> meant = new ArrayList<>();
 
         Ack(Showing upTo, Connection on) {
@@ -143,7 +145,11 @@ final class MailModel {
             acks.add(this);
             meant.addAll(upTo.connection.upTo(upTo));
             if (StreamLabels.isRouters(upTo.stream)) meant.addAll(on.upTo(upTo));
-            successors = questions.stream().filter(this::mayHaveTakenLabel).toList();
+            questions.forEach(this::consider);
+        }
+
+        void consider(Question question) {
+            if (mayHaveTakenLabel(question)) successors.add(question);
         }
 
         boolean mayName(Mail mail) {
@@ -156,6 +162,7 @@ final class MailModel {
         void onAnswered(@Nullable Exception failure) {
             log(this + (failure == null ? " is done" : " fails: " + failure));
             if (failure == null) {
+                isDone = true;
                 for (Mail mail : upTo.connection.upTo(upTo))
                     mail.acknowledgedAt = Math.min(mail.acknowledgedAt, ++clock);
             } else if (!(failure instanceof StorageFailure)) {
@@ -174,21 +181,15 @@ final class MailModel {
 
         /**
          * A label whose mail is gone may be used again. It then names the new stream at that router. It does so at any router if
-         * the earlier stream may have been erased where the new one was opened, or is forgotten.
+         * the earlier stream had no receipt, or is forgotten.
          */
         private boolean mayHaveTakenLabel(Question later) {
             Connection first = upTo.connection;
             if (!later.label.equals(upTo.stream) || on.equals(first)) return false;
             if (first.mayBeForgotten || !deletions.isEmpty() || world.now() - first.openedAtMillis > KEY_MILLIS)
                 return true;
-            if (later.asker.openedAt > first.openedAt && later.asker.router.equals(on.router)) return true;
             return later.asker.openedAt > first.openedAt
-                    && (upTo.copy.storedUntil == 0
-                            || acks.stream()
-                                    .anyMatch(it -> it != this
-                                            && it.meant.contains(upTo.copy.mail)
-                                            && (it.on.router.equals(later.asker.router)
-                                                    || !it.upTo.stream.equals(upTo.stream))));
+                    && (later.asker.router.equals(on.router) || upTo.copy.storedUntil == 0);
         }
     }
 

@@ -82,7 +82,7 @@ final class LabelOwners {
         return stored.containsKey(label) || stored.size() >= MAX_LABELS;
     }
 
-    /** Empty if another stream has the label too, or has lately had it for a reader that may be another. */
+    /** Empty if another stream has the label too, or has lately had it, unless a reader at this router then used it anew. */
     Optional<String> streamStoredUnder(String label) throws StorageFailure {
         Owner owner = stored.getOrDefault(label, Optional.empty()).orElse(null);
         if (owner == null) return Optional.empty();
@@ -90,8 +90,8 @@ final class LabelOwners {
         if (keys.awaitingAck(Originals.By.LABEL, label, Long.MAX_VALUE).stream().anyMatch(it -> it.stream() != stream))
             return Optional.empty();
         for (LabelUse use : keys.usesOf(label)) {
-            boolean isSuccessor = use.key().storedAt() <= owner.asker.since() && owner.asker.router() == router;
-            if (!use.isOf(stream) && !use.wasAt(owner.asker.router()) && !isSuccessor) return Optional.empty();
+            boolean follows = use.wasAt(router) || use.key().storedAt() <= owner.asker.since();
+            if (!use.isOf(stream) && !(follows && owner.asker.router() == router)) return Optional.empty();
         }
         return Optional.of(owner.stream);
     }
