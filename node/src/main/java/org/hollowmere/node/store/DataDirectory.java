@@ -2,13 +2,17 @@ package org.hollowmere.node.store;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -101,7 +105,7 @@ public record DataDirectory(Path root) {
                             + " get a new one, run `hollowmere keys delete " + name + " --yes`.");
         }
         Seed keys = key(file, FileFormat.DESTINATION_KEY);
-        markUsed(name);
+        markUsed(name, fingerprint(keys));
         return keys;
     }
 
@@ -201,8 +205,14 @@ public record DataDirectory(Path root) {
         Path file = destinationKeyFile(name);
         Seed keys = parseKey(exported, FileFormat.DESTINATION_KEY);
         try {
+            byte[] known = fingerprintOf(name);
+            if (known.length > 0 && !Arrays.equals(known, fingerprint(keys)) && !hasSoundKeys(name)) {
+                throw new Problem(
+                        "Those are not the keys that " + name + " had.",
+                        "Import its own. To give up its address, run `hollowmere keys delete " + name + " --yes`.");
+            }
             if (Files.exists(file) && !hasSoundKeys(name)) {
-                markUsed(name);
+                markUsed(name, known);
                 Files.move(file, damagedKeyFile(name), StandardCopyOption.ATOMIC_MOVE);
             }
             if (Files.notExists(file)) PrivateFiles.create(file, exported);
@@ -212,7 +222,7 @@ public record DataDirectory(Path root) {
         if (!savedKeys(name).equals(keys)) {
             throw new Problem("There are other keys named " + name + " here already.", "Choose another name.");
         }
-        markUsed(name);
+        markUsed(name, fingerprint(keys));
     }
 
     /**
@@ -282,14 +292,32 @@ public record DataDirectory(Path root) {
         throw new Problem("That is not a usable name for a destination.", NAME_HINT);
     }
 
-    /** An empty file that tells a lost key from a new name. It is kept apart, since the keys' folder may be lost too. */
+    /** It tells a lost key from a new name. It is kept apart, since the keys' folder may be lost too. */
     private Path usedMark(String name) throws Problem {
         return root.resolve("used-names").resolve(checkName(name));
     }
 
-    private void markUsed(String name) throws Problem {
+    /** Empty if the name is new, or was last used by a release that kept none. */
+    private byte[] fingerprintOf(String name) throws Problem, IOException {
+        return Files.exists(usedMark(name)) ? Files.readAllBytes(usedMark(name)) : new byte[0];
+    }
+
+    /** Of the secret, so that it cannot be matched with an address. */
+    private static byte[] fingerprint(Seed keys) {
         try {
-            if (Files.notExists(usedMark(name))) PrivateFiles.create(usedMark(name), new byte[0]);
+            var hash = MessageDigest.getInstance("SHA-256");
+            hash.update("hollowmere used name".getBytes(StandardCharsets.US_ASCII));
+            return hash.digest(keys.reveal());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private void markUsed(String name, byte[] fingerprint) throws Problem {
+        try {
+            if (Files.notExists(usedMark(name))) PrivateFiles.create(usedMark(name), fingerprint);
+            else if (!Arrays.equals(fingerprintOf(name), fingerprint))
+                PrivateFiles.replace(usedMark(name), fingerprint);
         } catch (IOException e) {
             // Keys must be usable on a full disk. The next use tries again.
             LoggerFactory.getLogger("store").debug("Cannot mark a name as used: {}", e.getMessage());

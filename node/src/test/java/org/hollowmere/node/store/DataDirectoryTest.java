@@ -28,6 +28,21 @@ class DataDirectoryTest {
     }
 
     @Test
+    void aNameThatHasLostItsKeysTakesNoOthers(@TempDir Path folder) throws Exception {
+        var own = new DataDirectory(folder);
+        var keys = own.destinationKeys("box");
+        var _ = own.destinationKeys("site");
+        byte[] export = own.exportKeys("box");
+        Files.delete(own.destinationKeyFile("box"));
+
+        assertThatThrownBy(() -> own.importKeys("box", own.exportKeys("site")))
+                .hasMessageContaining("not the keys that box had");
+
+        own.importKeys("box", export);
+        assertThat(own.destinationKeys("box")).isEqualTo(keys);
+    }
+
+    @Test
     void keysAreReadableOnlyByTheirOwner() throws Exception {
         Seed keys = directory.destinationKeys("desk");
 
