@@ -7,6 +7,6 @@
 
 **What was tried.** In [300 torn copies](torn-mailbox-copy.md), 128 lacked a confirmed message in every page. No reader of the file can bring that back.
 
-**Why a damaged index is not mended unasked.** An index that disagrees with its table is also what a torn copy looks like, whose table has lost rows. Rebuilding it would turn a refusal into a silent gap.
+[One damaged index](damaged-index-stops-a-mailbox.md) is now mended unasked.
 
 An online backup command would prevent torn copies. It is a feature, and was not built. A mailbox with hosts needs no backup.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.AckResult;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
@@ -27,7 +28,7 @@ final class AckQueue {
         void onSettled(AckResult result, @Nullable Exception failure);
     }
 
-    private record Waiter(String stream, Listener listener) {}
+    private record Waiter(String stream, long seq, Listener listener) {}
 
     private final class Batch {
         final Timer overdue = reactor.timer(() -> answer(new StorageFailure(
@@ -36,14 +37,29 @@ final class AckQueue {
         final List<Waiter> receipts = new ArrayList<>();
         final Map<String, AckResult> results = new HashMap<>();
         final List<Runnable> afterwards = new ArrayList<>();
+        volatile Map<String, Long> erasedBelow = Map.of();
         long shownUpTo;
         boolean isWanted;
+
+        Map<String, AckResult> carryOut(MailStore store, long time) throws StorageFailure {
+            try {
+                return store.remove(acks, shownUpTo, time);
+            } catch (StorageFailure e) {
+                if (e.kind() != Kind.DISK_FULL) throw e;
+                var erased = new HashMap<String, Long>();
+                for (String label : acks.keySet()) erased.put(label, store.erasedBelow(label));
+                erasedBelow = erased;
+                throw e;
+            }
+        }
 
         void answer(@Nullable Exception failure) {
             overdue.cancel();
             List<Waiter> told = List.copyOf(receipts);
             receipts.clear();
-            told.forEach(it -> it.listener.onSettled(results.getOrDefault(it.stream, AckResult.NOTHING), failure));
+            told.forEach(it -> it.listener.onSettled(
+                    results.getOrDefault(it.stream, AckResult.NOTHING),
+                    it.seq < erasedBelow.getOrDefault(it.stream, 0L) ? null : failure));
         }
     }
 
@@ -68,7 +84,7 @@ final class AckQueue {
         if (Math.max(waiting.receipts.size(), waiting.acks.size()) >= MAX_WAITING) return false;
         if (waiting.receipts.isEmpty()) waiting.overdue.after(LONGEST_WAIT_MILLIS);
         waiting.acks.merge(stream, seq, Math::max);
-        waiting.receipts.add(new Waiter(stream, listener));
+        waiting.receipts.add(new Waiter(stream, seq, listener));
         waiting.shownUpTo = shownUpTo;
         eraseSpent();
         return true;
@@ -94,7 +110,7 @@ final class AckQueue {
         waiting = new Batch();
         long time = networkTime.getAsLong();
         jobs.run(
-                store -> store.remove(batch.acks, batch.shownUpTo, time),
+                store -> batch.carryOut(store, time),
                 results -> {
                     batch.results.putAll(results);
                     settle(batch, null);

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The mailbox holds one stream's messages, each in a parcel, on a disk that is too full to delete them all at once. */
 @Timeout(240)
@@ -142,7 +141,6 @@ class AckQueueTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/finished-acks-are-called-failed.md")
     void andAllOfThoseDo() throws Exception {
         disk.commitsLeft = 4;
 

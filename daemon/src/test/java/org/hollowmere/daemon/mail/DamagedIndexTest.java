@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bits are flipped in the live entries of an index, in a mailbox with one copy. */
 class DamagedIndexTest {
@@ -44,7 +43,6 @@ class DamagedIndexTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/damaged-index-stops-a-mailbox.md", withExceptions = StorageFailure.class)
     void andIsMendedUnasked() throws Exception {
         byte[] damaged = Files.readAllBytes(file);
         damaged[firstEntryOf("by_id") + 10] ^= 1;

@@ -32,9 +32,22 @@ public final class LocalStore implements Closeable {
         this.table = table;
     }
 
-    /** Reads and checks the whole file, or makes one. */
+    /** Reads and checks the whole file, or makes one. One damaged index is mended. */
     public static LocalStore open(Path file, Format format) throws IOException {
         if (Files.exists(file) && Files.size(file) == 0) throw new Database.Damaged("it is empty");
+        try {
+            return load(file, format);
+        } catch (Database.Damaged damage) {
+            try (Database database = Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA)) {
+                database.mendOneIndex(RecordTable.SCHEMA);
+            } catch (IOException _) {
+                throw damage;
+            }
+            return load(file, format);
+        }
+    }
+
+    private static LocalStore load(Path file, Format format) throws IOException {
         var beside = new ChunkFiles(file.toAbsolutePath().resolveSibling(""));
         var table = new RecordTable(Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), format, beside, 0);
         try {

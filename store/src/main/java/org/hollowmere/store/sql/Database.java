@@ -248,6 +248,25 @@ public final class Database implements Closeable {
         }
     }
 
+    /**
+     * Rebuilds an index, if that alone makes the file sound. Otherwise it throws, and changes nothing. The other indexes then
+     * vouch that no row is missing.
+     */
+    public void mendOneIndex(List<String> schema) throws IOException {
+        String fault =
+                query("PRAGMA integrity_check(1)", row -> row.getString(1)).getFirst();
+        String index =
+                query("SELECT name FROM sqlite_schema WHERE type = 'index'", row -> String.valueOf(row.getString(1)))
+                        .stream()
+                        .filter(name -> name.matches("[a-z_]+") && fault.endsWith(" index " + name))
+                        .findAny()
+                        .orElseThrow(() -> new Damaged("it is not only an index"));
+        transaction(() -> {
+            execute("REINDEX " + index);
+            if (!isSound(schema)) throw new Damaged("it is not only an index");
+        });
+    }
+
     /** Of a file that {@link #isSound}. They hold samples of its keys, which must not outlast their rows. */
     public void dropStatistics() {
         try {

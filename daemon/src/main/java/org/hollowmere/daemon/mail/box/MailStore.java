@@ -436,6 +436,11 @@ public final class MailStore implements AutoCloseable {
         });
     }
 
+    /** After {@link #remove} has failed: the {@code seq} below which that label's mail is gone all the same. Hosts cannot be asked then. */
+    public long erasedBelow(String label) throws StorageFailure {
+        return storage.isRemote() ? 0 : parcels.erasedBelow(LabelOwners.streamInFile(label));
+    }
+
     /**
      * For one thread at a time, and only when the time is certain: once an hour, erases old keys and compacts the storage. A key is
      * needed for as long as a message that repeats it may be waiting, so all mail must have been seen.

@@ -135,6 +135,20 @@ final class ParcelIndex {
         return rows("stream = ? AND id > ? ORDER BY id LIMIT " + Storage.MAX_RECORDS, stream, afterId);
     }
 
+    /** The end of the stream's first parcels, as far as the storage no longer has them. */
+    long erasedBelow(String stream) throws StorageFailure {
+        long end = 0;
+        for (List<Row> rows = of(stream, 0);
+                !rows.isEmpty();
+                rows = of(stream, rows.getLast().id())) {
+            for (Row row : rows) {
+                if (storage.holds(row.position())) return row.first();
+                end = row.end();
+            }
+        }
+        return end;
+    }
+
     /** Some of those that may have nothing left to keep. */
     List<Row> spent() throws StorageFailure {
         return rows("spent ORDER BY id LIMIT " + Storage.MAX_RECORDS);
