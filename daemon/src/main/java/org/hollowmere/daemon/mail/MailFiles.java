@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -60,12 +61,17 @@ final class MailFiles {
         return directory.isMailbox(name) || isLost(name);
     }
 
-    /** It outlasts restarts, and no copy of the data directory has the same. */
+    /** It outlasts restarts. A copy of the data directory has another, unless the whole machine was cloned with its name. */
     long routerNumber(String name) throws Problem, IOException {
         Path keys = directory.hostsFile(name).resolveSibling(name + ".key");
-        Map<String, Object> identity = Files.readAttributes(keys, "unix:ino,creationTime");
-        return Bytes.i64(
-                Suite.hash("mail router", Bytes.ascii(identity.get("ino") + " " + identity.get("creationTime"))), 0);
+        Map<String, Object> file = Files.readAttributes(keys, "unix:ino,creationTime");
+        var identity = new StringBuilder(
+                directory.root().toRealPath() + " " + file.get("ino") + " " + file.get("creationTime"));
+        for (Path machine : List.of(Path.of("/etc/machine-id"), Path.of("/etc/hostname"))) {
+            if (Files.isReadable(machine))
+                identity.append(' ').append(Files.readString(machine, StandardCharsets.ISO_8859_1));
+        }
+        return Bytes.i64(Suite.hash("mail router", identity.toString().getBytes(StandardCharsets.UTF_8)), 0);
     }
 
     /** It makes nothing but the keys. */

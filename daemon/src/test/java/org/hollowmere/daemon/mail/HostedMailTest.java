@@ -1201,6 +1201,36 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void aRevokedTokensLongParcelPaysForTheKeysOfItsAcksInAdvance() throws Exception {
+        store(stored(INCOMING, 0, "x".repeat(100_000)));
+        revoke();
+        awaitSameRecords();
+
+        // As much as 2,000 short keyed messages take if each is acknowledged alone.
+        for (int count = 1; count <= 3; count++) {
+            var name = new Storage.Name(Storage.Section.KEYS, new Position(start / 1000, 1, count));
+            store.storage().write(List.of(new Storage.Item(name, 0, new byte[24 * 21_000])));
+        }
+        readAndRemove(INCOMING, 0);
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aCloneOfADataDirectoryWithTheSameInodesIsAnotherRouter(@TempDir Path here, @TempDir Path clone)
+            throws Exception {
+        var directory = new DataDirectory(here);
+        directory.adoptDestinationKeys("box", keys);
+        Files.createLink(
+                Files.createDirectory(clone.resolve("destinations")).resolve("box.key"),
+                here.resolve("destinations/box.key"));
+
+        assertThat(new MailFiles(directory, QUOTA).routerNumber("box"))
+                .isEqualTo(new MailFiles(directory, QUOTA).routerNumber("box"))
+                .isNotEqualTo(new MailFiles(new DataDirectory(clone), QUOTA).routerNumber("box"));
+    }
+
+    @Test
     void aRevokedTokenCannotFillTheDisksWithKeys() throws Exception {
         revoke();
         awaitSameRecords();

@@ -42,6 +42,12 @@ public final class MailPolicy implements Policy {
     private static final long REVOKED_SLACK_BYTES = 1 << 20;
 
     private static final int UPKEEP_PER_MAIL = 4;
+
+    /** The shortest keyed message takes so many times its length in keys, if it is acknowledged alone. */
+    private static final int KEYS_PER_MAIL = 29;
+
+    private static final int PINS_PER_MAIL = 3;
+
     private static final long KEPT_FREE_BYTES = 4 << 20;
 
     private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
@@ -55,7 +61,7 @@ public final class MailPolicy implements Policy {
     private final MailFormat format;
     private final DropPolicy drops;
     private final long hostQuota;
-    /** The least {@link #burdenOf} that each revoked tenant has had during this run. It is used under the disk's lock. */
+    /** For each revoked tenant, the least during this run of what its records may take once all its mail is read. It is used under the disk's lock. */
     private final Map<Tag, Long> leastBurdens = new HashMap<>();
 
     private volatile @Nullable RpcTransport network;
@@ -189,23 +195,20 @@ public final class MailPolicy implements Policy {
                 : refuse(Reason.QUOTA);
     }
 
-    /** A revoked tenant may write only what the mail that it erases pays for. */
+    /** A revoked tenant may write only what reading and acknowledging its mail can take. */
     private boolean windsDown(Entry entry, Grant grant, boolean isMail, Holdings holdings) throws IOException {
         if (isMail)
             return holdings.record(entry.id())
                     .filter(held -> held.length >= entry.bytes().length)
                     .isPresent();
-        long burden = burdenOf(grant, holdings);
-        long slack = MailFormat.hasPins(entry) ? REVOKED_SLACK_BYTES / 2 : REVOKED_SLACK_BYTES;
-        return burden + entry.size() <= leastBurdens.merge(entry.account(), burden, Math::min) + slack;
-    }
-
-    /** What a tenant's records may take once all its mail has been read. */
-    private static long burdenOf(Grant grant, Holdings holdings) {
         long mail = holdings.bytesOf(MailFormat.account(grant.tenant(), true))
                 + holdings.bytesOf(DropPolicy.account(grant, DropFormat.PAID))
                 + holdings.bytesOf(DropPolicy.account(grant, DropFormat.FREE));
-        return UPKEEP_PER_MAIL * mail + holdings.bytesOf(MailFormat.account(grant.tenant(), false));
+        long upkeep = holdings.bytesOf(entry.account());
+        long most = leastBurdens.merge(entry.account(), upkeep + (KEYS_PER_MAIL + PINS_PER_MAIL) * mail, Math::min)
+                + REVOKED_SLACK_BYTES;
+        long keptForAcks = MailFormat.hasPins(entry) ? KEYS_PER_MAIL * mail + REVOKED_SLACK_BYTES / 2 : 0;
+        return upkeep + entry.size() + keptForAcks <= most;
     }
 
     @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})
