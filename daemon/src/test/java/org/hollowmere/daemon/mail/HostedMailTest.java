@@ -140,11 +140,10 @@ class HostedMailTest extends MailStories {
         };
     }
 
-    /** A batch is taken back by voids, whose version is 1. */
     @Override
     void setErasingFails(boolean fails) {
         network.tap = (from, _, request) -> {
-            if (fails && from.equals(caller) && writes(request, it -> it.isTombstone() || it.version() == 1))
+            if (fails && from.equals(caller) && writes(request, it -> it.isTombstone() || isVoid(it)))
                 throw new IOException("cut");
         };
     }
@@ -1323,6 +1322,12 @@ class HostedMailTest extends MailStories {
                                 .distinct()
                                 .count()
                         == 1);
+    }
+
+    /** A batch is taken back by parcels of version 1. A writer's first signed list has that version too, in another section. */
+    private static boolean isVoid(Entry entry) {
+        int sectionAt = 266;
+        return entry.version() == 1 && entry.bytes()[sectionAt] == 0;
     }
 
     private boolean writes(byte[] request, Predicate<Entry> kind) throws IOException {

@@ -148,7 +148,7 @@ final class MailModel {
             questions.forEach(this::consider);
         }
 
-        void consider(Question question) {
+        private void consider(Question question) {
             if (mayHaveTakenLabel(question)) successors.add(question);
         }
 
