@@ -50,14 +50,14 @@ class RouteSelectorTest {
     }
 
     @Test
-    void aLaterMessageCostsOneDatagramEachWayAndClosingOneMore() {
+    void aLaterMessageCostsOneDatagramEachWayAndSoDoesClosing() {
         send(100);
         long since = world.now();
         send(900);
         alice.app().call(stream::close);
         world.run(100_000);
         assertThat(world.sentBy(alice, since)).hasSize(2);
-        assertThat(world.sentBy(bob, since)).hasSize(1);
+        assertThat(world.sentBy(bob, since)).hasSize(2);
         assertThat(world.wire).allMatch(datagram -> datagram.length() % 128 == 0 || datagram.length() == 976);
     }
 

@@ -50,6 +50,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     boolean acknowledges = true;
     int answersFromCache;
     int datagramsToGateways;
+    int datagramsWithoutFragments;
     long lastSentAt;
 
     private final VirtualNetwork network;
@@ -146,6 +147,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
         lastSentAt = network.now();
         if (toGateway) gateways.add(to.endpoint());
         if (toGateway) datagramsToGateways++;
+        if (tag.purpose() == TraceTag.Purpose.ACK) datagramsWithoutFragments++;
     }
 
     @Override

@@ -63,6 +63,11 @@ final class StreamConnection
     /** A stream that has been idle for longer gives up its place at a crowded peer, and does not bid up the price. */
     private static final long RENEW_WITHIN_MILLIS = 600_000;
 
+    /** The pauses before each repeat of an END that the peer has not confirmed, and after the last. */
+    private static final List<Long> END_GAPS_MILLIS = List.of(5_000L, 15_000L, 45_000L, 135_000L, 15_000L);
+
+    private static final int NOT_REPEATED = -1;
+
     private final StreamContext context;
     private final StreamEnvironment env;
     private final Address peer;
@@ -100,6 +105,8 @@ final class StreamConnection
     private Receipt deliveredAs = Receipt.ACKNOWLEDGED;
     private boolean closing;
     private boolean ended;
+    private boolean peerEnded;
+    private byte endRepeats = NOT_REPEATED;
     private boolean forgotten;
 
     /** {@code accepted}: the peer opened it, and {@link #adopt} follows. */
@@ -300,6 +307,7 @@ final class StreamConnection
     @Override
     public void onFound(LeaseSet found) {
         lookups.onAnswer();
+        if (ended) repeatEndTo(found);
         learn(found);
         context.streamTable().onFound(peer, found);
     }
@@ -349,6 +357,11 @@ final class StreamConnection
         try {
             Cloves cloves = Cloves.read(in);
             if (!ended) return onCloves(streamSender, counter, cloves);
+            if (cloves.end() != null) {
+                peerEnded = true;
+                if (!forgotten) timer.after(0);
+                return true;
+            }
             // The peer has missed our END, and perhaps the receipts in it.
             streamSender.onCloves(counter, cloves, Fate.KNOWN);
             if (cloves.wantsAnswer()) streamSender.oweEnd();
@@ -532,6 +545,7 @@ final class StreamConnection
         lookups.onPeerHeard();
         if (slot.shared()) context.streamTable().rotationOf(peer, slot).onHeard(slot.number(), env.now());
         wake();
+        peerEnded = last != null;
         if (last != null) end(last.reason(), last.handedOver(), false);
         for (long seq = before; seq < after; seq++) context.listener().onDelivered(this, seq);
         return fate != Fate.NO_ROOM;
@@ -606,7 +620,7 @@ final class StreamConnection
     /** Does all that is due. It runs after every {@link #wake}, and so for each send and arrival, and at deadlines. */
     private void advance() {
         if (ended) {
-            forget();
+            repeatEndOrForget();
             return;
         }
 
@@ -707,12 +721,18 @@ final class StreamConnection
         }
         // Linger, like TCP's TIME-WAIT: a peer that awaits an outcome will ask again if the END is lost.
         boolean lingers = tells && (receiveBuffer.handedOver() > 0 || !knownToListener);
+        // Any other would not, and its next message would wait for its whole time.
+        if (tells
+                && knownToListener
+                && streamSender != null
+                && streamSender.session().isEstablished()) endRepeats = 0;
+        if (peerEnded && streamSender != null && !context.scheduler().areAcksQueuing()) streamSender.confirmEnd();
         if (streamSender != null && tells) {
             // A peer can end streams as fast as it opens them, so their ENDs must not pass a queue of other answers.
             if (lingers && context.scheduler().areAcksQueuing()) streamSender.oweEnd();
             else streamSender.sendEnd();
         }
-        if (lingers) linger();
+        if (lingers || endRepeats == 0) linger();
         else forget();
         if (!knownToListener) return;
         env.timers().defer(() -> {
@@ -727,6 +747,26 @@ final class StreamConnection
         place.release();
         place = context.streamTable().lingeringPlaces.placeFor(this);
         weigh();
-        timer.after(OUTCOME_WITHIN_MILLIS);
+        timer.after(endRepeats == 0 ? END_GAPS_MILLIS.getFirst() : OUTCOME_WITHIN_MILLIS);
+    }
+
+    private void repeatEndOrForget() {
+        if (peerEnded || streamSender == null || endRepeats == NOT_REPEATED || ++endRepeats == END_GAPS_MILLIS.size()) {
+            forget();
+            return;
+        }
+        timer.after(END_GAPS_MILLIS.get(endRepeats));
+        // No outcome waits for it, so it takes nothing from messages.
+        if (env.load().wasCongested() || context.scheduler().areAcksQueuing()) return;
+        streamSender.repeatEnd();
+        if (endRepeats > 1) lookups.askNow(peer, Math.max(version, 0), this);
+    }
+
+    private void repeatEndTo(LeaseSet found) {
+        if (forgotten || endRepeats <= 0 || streamSender == null) return;
+        if (found.incarnation() != incarnation || found.version() <= version) return;
+        version = found.version();
+        streamSender.onLookedUp(found);
+        streamSender.repeatEnd();
     }
 }

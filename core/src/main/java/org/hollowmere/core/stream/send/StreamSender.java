@@ -132,6 +132,7 @@ public final class StreamSender implements Sender {
 
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
+    private @Nullable Route routeOfEnd;
 
     public StreamSender(
             StreamEnvironment env,
@@ -587,7 +588,22 @@ public final class StreamSender implements Sender {
         // Under load, do not spend a whole session init on a peer that may never have heard of this stream.
         if (!session.isEstablished() && (env.load().isCongested() || initPacer.isPeerBusy())) return;
         Route route = env.time().isSynchronised() ? routes.choose(Need.NOTHING, null) : null;
+        routeOfEnd = route;
         if (route != null) send(route, pendingAcks.current(env.now()), List.of(), Need.NOTHING);
+    }
+
+    /** Answers the peer's END with one copy of our own, if a tunnel has room. */
+    public void confirmEnd() {
+        if (session.isNearlyOutOfCounters() || !env.time().isSynchronised()) return;
+        Route route = routes.choose(Need.ROOM, null);
+        if (route != null) transmit(route, null, null, List.of());
+    }
+
+    /** By another route if there is one. It brings no leases, since the peer may be a revoked reader. */
+    public void repeatEnd() {
+        if (routeOfEnd != null) routeOfEnd.strike(env.now());
+        routes.forgetPreferred();
+        oweEnd();
     }
 
     private void enqueue() {
