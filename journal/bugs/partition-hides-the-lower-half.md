@@ -1,8 +1,8 @@
 # A partition that hides nearly all of the lower half still stops a desk for ten minutes
 
-    Findings: new
+    Findings: K15
     Status: open
-    Test: SafeRouteTest
+    Test: SafeRouteTest, HalvedNetworkTest
 
 If a partition of a small network leaves a source or a desk only one working relay in the lower half of positions, it dials one in the upper half. After the cut has healed it says that there is no safe way, for ten minutes or a little more.
 It loses no mail, and the refusal ends by itself. That breaks [T17](../../verify/promises/promises-newsroom.md).
@@ -25,5 +25,13 @@ To forget the witness would [let it see the call](earlier-visit-dates-a-call.md)
 But while a desk finds out who is hidden, its builds fail at hidden hops, and each counts against the guard. At six failures a guard no longer counts as one of the two (`GuardSet.MAX_FAILURES_OF_FEWEST`), and rank 8 is drawn.
 `HalvedNetworkTest` makes that cut for 20 s in virtual time. Six of twelve desks were refused two minutes later, and there were six such draws. At each, one guard had 8 to 14.5 failures, and the other 2 at most. So the 1.5% above is too low.
 
-It was not mended. Drawing the third only when *both* fail would have prevented those six draws. But the one that fails more is skipped, so hostile middle hops could then leave a desk with a single guard.
-A safer cure may be to take back a guard's failure once the hop that it reported has proved dead by another route.
+**The second cause is mostly mended.** A source or a desk takes back a guard's failures of the last 30 s on paths through another of its guards that is down. Only its own link shows that, so the guard that gains has no say.
+In that cut, on six seeds in virtual time, 42 of 72 desks were refused before, and 3 of 72 after. Those three were not traced. Failures at hidden hops that are not the desk's guards still count. `andSoDoAll` shows what is left. It was not run on real processes.
+
+The cost: of two hostile guards, one can go down to excuse the other's failures on paths through it.
+
+| other cure | why not |
+| --- | --- |
+| Draw the third only when *both* fail | The one that fails more is skipped, so hostile middle hops could leave a desk with a single guard |
+| Excuse a hop that two guards report dead | Two hostile guards could then fail every honest path for nothing |
+| Refuse only the leases that a witness is on | The witness may be the host's outbound endpoint, which the desk cannot see |

@@ -9,19 +9,35 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Internet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cut of the newsroom's harness. It leaves a desk two relays in the lower half of fourteen, which should be enough. */
+@Tag("slow")
 class HalvedNetworkTest {
     private static final int RELAYS = 14;
     private static final List<Integer> HIDDEN_RANKS = List.of(0, 1, 3, 4, 6, 7, 10);
 
-    private final VirtualNetwork network = new VirtualNetwork(RELAYS, 0);
+    private VirtualNetwork network = new VirtualNetwork(RELAYS, 0);
+
+    /** One in 25 is refused, where it was over half. */
+    @Test
+    void mostDesksThatStayOpenThroughAShortPartitionCallAfterIt() throws Refused {
+        assertThat(refusedAfterTheCut()).hasSizeLessThanOrEqualTo(3);
+    }
 
     @Test
     @ExpectedToFail("journal/bugs/partition-hides-the-lower-half.md")
-    void desksThatStayOpenThroughAShortPartitionCallAfterIt() throws Refused {
+    void andSoDoAll() throws Refused {
+        for (int draw = 1; draw <= 20; draw++) {
+            assertThat(refusedAfterTheCut()).isEmpty();
+            network = new VirtualNetwork(RELAYS, 0);
+            network.random.nextBytes(new byte[draw * Long.BYTES]);
+        }
+    }
+
+    private List<App> refusedAfterTheCut() throws Refused {
         List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
                 network.floodfills.stream().map(Machine::contact).toList(), RELAYS, Internet.PUBLIC);
         Machine server = network.join(network.bootstrap());
@@ -36,9 +52,9 @@ class HalvedNetworkTest {
         network.cutOff.clear();
         network.run(120_000);
 
-        assertThat(desks)
-                .extracting(desk -> desk.destination().lacksSafeRoute())
-                .containsOnly(false);
+        return desks.stream()
+                .filter(desk -> desk.destination().lacksSafeRoute())
+                .toList();
     }
 
     private App desk() {

@@ -309,7 +309,7 @@ public final class Circuit {
     }
 
     private void end(TunnelObserver.BuildResult result) {
-        circuits.onBuildEnded(guard, result);
+        circuits.onBuildEnded(this, result);
         builder.onBuildEnded(this, result);
     }
 

@@ -281,9 +281,9 @@ public final class CircuitManager {
         return circuit;
     }
 
-    void onBuildEnded(Guard guard, TunnelObserver.BuildResult result) {
+    void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
         results.merge(result, 1L, Long::sum);
-        guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
+        circuit.guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT, circuit.hops);
         if (result == TunnelObserver.BuildResult.BUILT) budget.onBuilt();
     }
 

@@ -1,5 +1,7 @@
 package org.hollowmere.core.tunnel.path;
 
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
@@ -30,6 +32,13 @@ public final class Guard {
     /** With this, a guard's failure count stays level if one build in three fails. */
     private static final double FORGIVEN_PER_SUCCESS = 0.5;
 
+    /** Time for a link to another guard on a failed path to fail too, and for a new dial to. */
+    private static final long APPEAL_MILLIS = 30_000;
+
+    private static final int MAX_RECENT_FAILURES = 32;
+
+    private record Failure(long at, double count, List<Contact> path) {}
+
     final RelayList.Entry relay;
     /** Whether it was drawn in this run, from a {@linkplain RelayList#isProvisional provisional} list. */
     final boolean provisional;
@@ -41,6 +50,7 @@ public final class Guard {
     private final Links links;
     private final Predicate<Contact> mayProbe;
     private final Timer retry;
+    private final ArrayDeque<Failure> recentFailures = new ArrayDeque<>(0);
     private @Nullable Link link;
     private boolean down;
     private long downSince;
@@ -142,13 +152,24 @@ public final class Guard {
         return failures * StrictMath.pow(0.5, (env.now() - failuresAt) / FAILURES_HALVE_IN_MILLIS);
     }
 
-    public void onBuildEnded(boolean built) {
-        addFailures(built ? -FORGIVEN_PER_SUCCESS : 1);
+    public void onBuildEnded(boolean built, List<Contact> path) {
+        if (built) addFailures(-FORGIVEN_PER_SUCCESS);
+        else blame(1, path);
     }
 
     /** Cancels the credit for the tunnel's successful build, and counts one failure. */
-    public void onTunnelEndedEarly() {
-        addFailures(1 + FORGIVEN_PER_SUCCESS);
+    public void onTunnelEndedEarly(List<Contact> path) {
+        blame(1 + FORGIVEN_PER_SUCCESS, path);
+    }
+
+    /** Takes back its recent failures on paths that went on to that relay. */
+    void excuseFailuresAt(Contact dead) {
+        for (Failure failure : List.copyOf(recentFailures)) {
+            if (env.now() - failure.at > APPEAL_MILLIS
+                    || failure.path.stream().skip(1).noneMatch(hop -> hop.id().equals(dead.id()))) continue;
+            recentFailures.remove(failure);
+            addFailures(-failure.count);
+        }
     }
 
     public void onTunnelWorked() {
@@ -223,6 +244,14 @@ public final class Guard {
         failedInARow = Math.min(failedInARow + 1, FAILURES_IN_A_ROW_TO_LEAVE);
         stoppedRelaying =
                 failedInARow == FAILURES_IN_A_ROW_TO_LEAVE && env.time().now() - failingSince >= MAX_FAILING_MILLIS;
+    }
+
+    private void blame(double count, List<Contact> path) {
+        double before = failures();
+        addFailures(count);
+        recentFailures.removeIf(failure -> env.now() - failure.at > APPEAL_MILLIS);
+        if (recentFailures.size() < MAX_RECENT_FAILURES)
+            recentFailures.add(new Failure(env.now(), failures - before, path));
     }
 
     private void addFailures(double count) {

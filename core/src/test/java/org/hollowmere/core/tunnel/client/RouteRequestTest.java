@@ -25,7 +25,8 @@ class RouteRequestTest {
         List<Contact> sample = owner.guards();
         owner.pool.outbound().forEach(tunnel -> showTo(circuitOf(tunnel).hops.getFirst()));
         for (Tunnel tunnel : owner.pool.inbound()) {
-            for (int build = 0; build < 10; build++) circuitOf(tunnel).guard.onBuildEnded(false);
+            for (int build = 0; build < 10; build++)
+                circuitOf(tunnel).guard.onBuildEnded(false, circuitOf(tunnel).hops);
         }
         assertThat(owner.pool.outbound()).noneMatch(request::isMetBy);
 

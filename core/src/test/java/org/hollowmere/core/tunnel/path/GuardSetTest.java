@@ -240,7 +240,7 @@ class GuardSetTest {
     void norWithTwoWhoseBuildsKeepFailing() {
         listTwelveAndLoseTheLowest(4);
         for (int build = 0; build < 20; build++) {
-            Objects.requireNonNull(guards.choose(RateClass.CHAT, 4, _ -> 0)).onBuildEnded(false);
+            Objects.requireNonNull(guards.choose(RateClass.CHAT, 4, _ -> 0)).onBuildEnded(false, List.of());
         }
 
         assertThat(guards.first()).hasSize(3);

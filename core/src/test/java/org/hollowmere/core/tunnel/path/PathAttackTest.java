@@ -148,7 +148,7 @@ class PathAttackTest {
                 works = (tactic != Tactic.FAILS_OTHER_PATHS && tactic != Tactic.DOES_BOTH)
                         || holdsBothEnds(path)
                         || path.stream().noneMatch(PathAttackTest::isHostile);
-                guard.onBuildEnded(works);
+                guard.onBuildEnded(works, List.of());
                 // Silence gets a guard rested, so a hostile one makes excuses, and its friends are silent.
                 if (works) guard.onTunnelWorked();
                 else if (!isHostile(guard.contact())) guard.onTunnelCarriedNothing();
