@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.hollowmere.client.Json;
 import org.hollowmere.node.Budget;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputQueueTest {
     private static final byte[] DATA = "forty bytes that must not arrive late...".getBytes(UTF_8);
@@ -186,6 +187,17 @@ class OutputQueueTest {
             var stuck = new OutputQueue(all, () -> {});
             for (int seq = 0; seq < 6; seq++) stuck.addMessage("s", "x", seq, large, new Fate());
         }
+
+        assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/stalls-under-large-loads.md")
+    void soDoFourteen() {
+        var all = new Budget(19 << 20);
+        byte[] large = new byte[1 << 20];
+        for (int i = 0; i < 14; i++) new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate());
 
         assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
                 .isTrue();

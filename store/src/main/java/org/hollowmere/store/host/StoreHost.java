@@ -24,6 +24,7 @@ import org.hollowmere.store.disk.Upkeep;
 import org.hollowmere.store.disk.Writer;
 import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -206,6 +207,13 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         });
     }
 
+    /** A check holds up its host's requests, so hosts that were started together must not check together. */
+    private Duration headStart() {
+        int seatNumber =
+                key.view().runOf(address).map(run -> run.seating().seat()).orElse(0);
+        return CHECK_PERIOD.dividedBy(Seating.SEATS).multipliedBy(seatNumber);
+    }
+
     private void onOwnChange() {
         copiers.values().forEach(Copier::onOwnChange);
     }
@@ -301,7 +309,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                         shelf.open(true);
                         if (!isMigrated) migration.run(new Importer(shelf));
                         isMigrated = true;
-                        checkedAt = Platform.current().nanoTime();
+                        checkedAt = Platform.current().nanoTime() - headStart().toNanos();
                         hasReadChunks = false;
                         seatChanged.raise();
                     }

@@ -1,0 +1,16 @@
+# A large database, very many streams or many stuck readers cause stalls
+
+    Findings: K45
+    Status: open
+    Test: OutputQueueTest
+    Found by: a model reading the documents and the journal, at bac96f4a
+
+None loses anything or gives a wrong answer. Only the last has a test. The cures were weighed by reading, and none was built.
+
+| stall | why it stays, and what to try |
+| --- | --- |
+| The daily check holds one host for 10 s at 5 GiB. [Hosts now take turns](hosts-check-at-the-same-time.md) | SQLite's check cannot be resumed, and one table holds nearly all. On a second connection it would still block commits, since the file has a rollback journal. Queries in steps can check the indexes, but not the list of free pages. Try those, with a walk of that list |
+| After a power cut, nothing is confirmed until two hosts have read their files | [A damaged index may hide mail](large-host-starts-late.md). Try taking new records before vouching for reads |
+| A damaged host with no room for a second copy stays "starting" | Mending in place could destroy the only copy. Try discarding the file once the other two vouch for all |
+| A full collection stops a router with 100,000 streams for 2.6 s | Try a concurrent collector for large heaps |
+| Fourteen applications that each leave a message of 1 MiB unread keep such messages from all others, which fail with `peer_full` | Push-out takes no line that is begun. It would have to hang up on a reader, and so to tell a stuck one from a slow one |
