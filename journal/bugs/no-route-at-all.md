@@ -1,6 +1,6 @@
 # Promise 4 cannot be kept with under three relays, or with no live address
 
-    Findings: A9
+    Findings: A9, K33
     Status: no fix is possible
     Test: FewRelaysTest, ExplorerTest
 

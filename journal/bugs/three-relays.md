@@ -1,6 +1,6 @@
 # A relay that has only two others cannot be reached
 
-    Findings: new
+    Findings: K33
     Status: open
     Test: FewRelaysTest, RelayRolesTest
 
