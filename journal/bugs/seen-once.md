@@ -1,6 +1,6 @@
 # Failures that were seen once, and not explained
 
-    Findings: K18
+    Findings: K18, K46
     Status: open
     Test: verify/harness/run small
 
@@ -16,6 +16,18 @@ Two runs once showed failures or long waits that nobody has explained, and a thi
 | [21 failures in one `unsteady`](../decisions/smaller-receipts.md), all `no_capacity` | Reproduced in kind. That command in the simulator, on three commits, refused 0, 25, 0 and 22 of 52,546 with `no_capacity`, failed none otherwise, and broke no promise. Relays there refuse over half of all builds. A later run was traced: its 25 were the messages of five new streams, on two destinations. `StreamBacklog` refused them after 4 to 30 s, as it is meant to when half of the tunnels have a queue. But a destination that seldom opens streams takes any request for a surge, and these were held to one stream in 12 to 83 s |
 | [Memory rose by 1 MB an hour](../decisions/quiet-links-and-quick-acks.md) | Explained, below |
 | A disk whose 24 saved guards are all gone | Explained and mended, as F1 |
+
+## Later tries, at d02edcac
+
+All were simulated, with stand-in cryptography. None explains what was seen.
+
+| what | try | result |
+| --- | --- | --- |
+| The worst minute of 17 s | The same scenario, 60 routers and 40 minutes, on seeds 1 to 3 | The worst minute's p99 was 1.2 to 1.5 s, and none of 349,820 failed. The first run was of real processes, so a stall of the machine or the JVM is not ruled out |
+| `outage` 812 | That seed, at 400 routers. At 4,000 it needed hours of two cores, and was stopped | None of 252,705 failed, where the old rate would give about 50 |
+| [The outage's p99.9 of 10.6 s, up from 6.8](../decisions/conversations-before-transfers.md) | The same run, so another seed and commit | 8.4 s. It does not compare |
+| [Sleepers' calls of 113 and 143 s](../reviews/promise-checks.md) | Only read | `Calls` lets a call with outcomes to await go on for 300 s, and a request to a host that is being replaced can take 52 s. Two in turn would fit |
+| [110 real routers on four cores never formed](../decisions/lateness.md) | None | It looks like [the collapse on full cores](collapse-on-full-cores.md) |
 
 ## The memory is compiled code
 
