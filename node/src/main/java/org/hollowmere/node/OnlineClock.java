@@ -3,6 +3,7 @@ package org.hollowmere.node;
 import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.time.Timer;
@@ -31,8 +32,8 @@ final class OnlineClock implements Reactor {
     }
 
     /** Runs the timers that are due, and returns the next one's deadline on the loop's clock. */
-    long run() {
-        long due = timers.run();
+    long run(BooleanSupplier outOfTime) {
+        long due = timers.run(outOfTime);
         return due == Timers.NEVER || !sleep.isOnline() ? Timers.NEVER : loop.now() + due - now();
     }
 
@@ -44,6 +45,11 @@ final class OnlineClock implements Reactor {
     @Override
     public Timer timer(Runnable action) {
         return timers.timer(() -> runner.accept(action));
+    }
+
+    @Override
+    public Timer urgentTimer(Runnable action) {
+        return timers.urgent().timer(() -> runner.accept(action));
     }
 
     @Override

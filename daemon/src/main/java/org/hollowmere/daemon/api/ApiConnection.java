@@ -93,7 +93,7 @@ final class ApiConnection implements LongLines.Connection {
     private void scheduleIo() {
         if (ioScheduled) return;
         ioScheduled = true;
-        loop.defer(this::flushAndRead);
+        loop.deferUrgently(this::flushAndRead);
     }
 
     private void flushAndRead() {

@@ -18,7 +18,8 @@ final class PendingOpen {
     PendingOpen(ApiReply reply, Reactor loop, Supplier<Rejection> whyLate, Runnable onFailed) {
         this.reply = reply;
         this.onFailed = onFailed;
-        timeout = loop.after(TIMEOUT_MILLIS, () -> fail(whyLate.get()));
+        timeout = loop.urgentTimer(() -> fail(whyLate.get()));
+        timeout.after(TIMEOUT_MILLIS);
         reply.outputQueue().pauseEvents();
     }
 
