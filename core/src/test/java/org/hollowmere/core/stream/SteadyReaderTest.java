@@ -1,0 +1,43 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An application that reads steadily, but more slowly than its peer writes. */
+@Tag("slow")
+class SteadyReaderTest {
+    @ParameterizedTest
+    @CsvSource({"20, 5000", "80, 5000", "500, 5"})
+    void itsSenderIsHeldBackAndNothingFails(int millisForEach, int offeredMeanwhile) {
+        for (int seed = 0; seed < 10; seed++) {
+            var world = new FakeNetwork(seed);
+            FakeDestination alice = world.destination();
+            FakeDestination bob = world.destination();
+            bob.ackMillis = -1;
+            int[] shown = {0};
+            bob.app().onMessage = _ -> shown[0]++;
+            Stream stream = alice.app().connect(bob.address);
+            int read = 0;
+            for (int millis = 0; millis < 130_000; millis += millisForEach) {
+                int offered = millis < 70_000 ? offeredMeanwhile : 0;
+                alice.turn(() -> {
+                    for (int i = 0; i < offered && stream.hasRoom(); i++)
+                        alice.app().trySend(stream, 20);
+                });
+                if (read < shown[0]) {
+                    long seq = read++;
+                    bob.app()
+                            .call(() -> bob.app().acknowledge(bob.app().accepted.getFirst(), seq));
+                }
+                world.run(millisForEach);
+            }
+
+            assertThat(world.ledger.delivered())
+                    .isEqualTo(world.ledger.letters.size())
+                    .isGreaterThan(70_000 / millisForEach);
+        }
+    }
+}
