@@ -185,6 +185,23 @@ final class SlotsTest {
     }
 
     @Test
+    void anOldDoubtFailsNoMessageUntried() throws Refused {
+        serve(0, 1);
+        List<Stream> streams = confirm(8).stream()
+                .filter(stream -> stream.slot().number() == 0)
+                .toList();
+        cutOff(0);
+        streams.getFirst().send(next());
+        for (int second = 0; second < 25; second++, network.run(1_000)) confirm(1);
+        assertThat(sender.failures).hasSize(1);
+
+        network.cutOff.clear();
+        streams.getLast().send(next());
+        network.run(1_000);
+        assertThat(sender.failures).hasSize(1);
+    }
+
+    @Test
     void theOneLiveSlotOfEightIsFoundInTime() throws Refused {
         serve(0, 1, 2, 3, 4, 5, 6, 7);
         confirm(8);

@@ -31,6 +31,9 @@ final class SlotRotation {
     /** The same while memory for messages is short, so that those for a dead slot keep none from the live ones. */
     private static final long SHORT_PATIENCE_MILLIS = 1_000;
 
+    /** A doubt ends when no stream has tried its slot for so long, since the slot may have come back unheard. */
+    private static final long UNTRIED_MILLIS = 5_000;
+
     private final long[] trialAt = new long[Slot.COUNT];
     private final long[] probeAt = new long[Slot.COUNT];
     private final long[] heardAt = new long[Slot.COUNT];
@@ -91,6 +94,10 @@ final class SlotRotation {
     void onOwnOutage(long now) {
         ownOutageAt = now;
         Arrays.fill(doubtedSince, Timers.NEVER);
+    }
+
+    void forgetUntriedDoubt(int slot, long now) {
+        if (Math.max(doubtedSince[slot], probeAt[slot]) < now - UNTRIED_MILLIS) doubtedSince[slot] = Timers.NEVER;
     }
 
     long heardAt(int slot) {

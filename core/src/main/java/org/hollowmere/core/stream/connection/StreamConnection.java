@@ -699,6 +699,7 @@ final class StreamConnection
         slotCheckAt = now + SlotRotation.CHECK_EVERY_MILLIS;
         SlotRotation rotation = context.streamTable().rotationOf(peer, slot);
         MemoryBudget<Occupant> memory = context.sendBudget().memory();
+        rotation.forgetUntriedDoubt(slot.number(), now);
         if (env.tunnels().outbound().stream().allMatch(Tunnel::isStalled)) rotation.onOwnOutage(now);
         if (!sender.waitsForOurTunnels() && !sender.hasPatientReply() && !sender.isPeerFull()) {
             rotation.onAwaited(slot.number(), now - sender.awaitedMillis(), memory, now);
