@@ -73,7 +73,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final Consumer<SelectionKey> serve = this::serve;
     private final Transport.DeferredSink receiveDeferred = this::receiveDeferred;
     private final PacketSink onPacket = this::onPacket;
-    private final BooleanSupplier isPartOver = () -> Deadline.monotonicClock() - this.partBeganAt >= this.partMillis;
+    private final BooleanSupplier isPartOver = this::isPartOver;
     private final Transport transport;
     private final Harness harness;
     private final long maxReadingMillis;
@@ -255,13 +255,17 @@ public final class RouterLoop implements Executor, Reactor {
         beginPart(maxReadingMillis / MINOR_PARTS);
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++) {
             tasks.remove().run();
-            if (isPartOver.getAsBoolean()) return;
+            if (isPartOver()) return;
         }
     }
 
     private void beginPart(long millis) {
         partBeganAt = Deadline.monotonicClock();
         partMillis = millis;
+    }
+
+    private boolean isPartOver() {
+        return Deadline.monotonicClock() - partBeganAt >= partMillis;
     }
 
     private void beginTurn() {
