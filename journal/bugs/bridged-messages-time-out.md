@@ -1,5 +1,6 @@
 # Behind bridges, ordinary messages time out while another bridge works
 
+    Findings: K32
     Status: open
     Test: verify/harness/run router bridges bridged-restarts
 

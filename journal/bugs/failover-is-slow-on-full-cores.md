@@ -1,6 +1,6 @@
 # On full cores a new stream can take 7 s to go round a failed slot
 
-    Findings: new
+    Findings: K34
     Status: open
     Test: verify/harness/run slots lines
 

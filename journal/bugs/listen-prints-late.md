@@ -1,6 +1,6 @@
 # `listen` with blocked output finishes printing a message after its deadline
 
-    Findings: new
+    Findings: K43
     Status: not a bug
     Test: ClientCommandsIT
 

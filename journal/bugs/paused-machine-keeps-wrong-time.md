@@ -1,6 +1,6 @@
 # A paused virtual machine kept a wrong time for minutes
 
-    Findings: A1, F6
+    Findings: A1, F6, K11
     Status: no fix is possible
     Test: PausedMachineTest, NetworkClockTest, NeighbourClockTest, RouterLoopTest
 
@@ -47,3 +47,5 @@ That test stops a process, whose socket keeps filling. A real hypervisor may dro
 
 **Attacked.** A second reader mended the short read, and the confirmation by two peers. I agree that the rest has no fix. Whatever a router checks, and whoever it asks,
 the pause can fall between the last check and the write, and no later input can take the write back. The application cannot apply the message's `deadline` either, since its clock stood still too.
+
+**A ping only after a silence** was suggested later, and not built. A pause of both clocks is no silence to the router, which sees no time pass, so the ping would not be sent in the one case that needs it.
