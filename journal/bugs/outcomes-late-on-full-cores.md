@@ -1,8 +1,8 @@
 # On machines whose cores stay full, some outcomes came after 60 s
 
-    Findings: new
+    Findings: K28
     Status: open
-    Test: RouterLoopTest
+    Test: RouterLoopTest, LateTurnTest, LateRouterTest
 
 This breaks promise 1's time limit. In [a run of 446 real routers](../measurements/forty-thousand-real.md) that collapsed, 32 of 87,802 messages had their outcomes late. The ten that the report lists were `unknown` timeouts,
 which came 61 to 63 s after they were accepted.
@@ -29,4 +29,20 @@ Router 22762 had a fiftieth of a core. It ran timers every second, but answered 
 
 **Now the turn really ends.** The rest of the batch is copied, and read after the sockets and tasks have been served (`applicationsAreServedInTheMiddleOfASlowBatchAndNoPacketIsLost`).
 
-It stays open, since two cures have looked complete and were not, and this one has not been through such a collapse. Only that one router was traced.
+**Every part of a turn is now bounded,** and not only reading. Sockets, tasks and timers leave their work to the next turn. Outcomes' deadlines and their flushes are `Timers.urgent`, which goes first and is never left.
+`OutcomeDeadline` is the one owner of the deadline for streams and drops. While turns keep being over a second late it allows new messages up to 12 s less. It cannot shorten an accepted one, whose receiver has been told the deadline.
+The clock is still read once a turn. Reading it again before the timers would show them a pause before the packets that waited through it.
+
+**On real processes.** Thirteen routers opened 60 streams a second with 3 kB each, which took 0.6 of a core. Busy loops left them a fifth of that for 85 s, and then under a tenth for 85 s, when each thread had about a 160th of a core.
+
+| | late outcomes | slowest, s | delivered | timed out | refused | longest wait for a reply, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| before, two runs | 0, 0 | 53.6, 57.4 | 10,087, 6,502 | 20, 200 | 6,117, 4,779 | 58, 117 |
+| after, three runs | 0, 25, 3 | 54.5, 60.9, 62.0 | 11,427, 7,897, 6,972 | 232, 296, 442 | 4,172, 3,288, 4,037 | 100, 120, 135 |
+
+The first run of each kept its load for 70 s more. So these runs show no gain in lateness. More is accepted, more is delivered, and more times out.
+Four other runs starved their own driver too, and cannot be judged: they counted 0 and 15 late before, and 124 and 9 after.
+
+**What is left is the collector.** Two more runs of the new code, with about a tenth throughout, logged safepoints. They had 35 and 50 late outcomes, the slowest at 66.0 s. All that were listed came within 3 s of the end of one safepoint of 10.5 to 11.5 s in their router, its only one of over 1.5 s.
+That is about 70 ms of CPU, and presumably a collection. No order of work helps while the thread is stopped, and the lag beforehand gave too little warning. A smaller young generation, or a margin that follows the thread's share of a core, has not been tried.
+No test shows this, since it needs real starvation.
