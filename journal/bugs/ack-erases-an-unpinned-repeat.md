@@ -3,6 +3,7 @@
     Findings: K3
     Status: fixed
     Test: DropStoriesTest.norByAnAckOfALaterMessageOnTheRepeatsStream
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 [A repeat stays if the hosts refuse its original's pin](refused-pin-loses-a-message.md). But an ack of a later message on its stream covered it, and erased it or noted it as read. With such an ack in each of two runs, both copies would go.
 The test shows one run's half, with the refusal injected. The whole loss is by reading.

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: PicturesTest.anAnimationIsHeldBackIfItHidesColours, PicturesTest.soIsAnAnimatedWebp, PicturesTest.soIsAPngWhoseStillPictureIsNoFrame
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 An eraser makes pixels transparent, and leaves their colours. A still picture loses them. The frames of an animated PNG or WebP were copied, colours and all, and called clean. So was a PNG's still picture that is no frame, which browsers never show.
 

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: BridgesTest
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 **How it showed.** By reading, and then in the test: a card, 80 kB of comment in Cyrillic, and a proxy. The file was accepted, and the proxy's line was never read.
 

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: BridgeTest
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 **How it showed.** By reading. In the test, 32 sessions were resumed from one address, which may have 16.
 

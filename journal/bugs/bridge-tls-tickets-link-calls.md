@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: WebSocketDiallerTest
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 **How it showed.** By reading. On real sockets, a second ClientHello under TLS 1.2 then had 590 bytes where the first had 407.
 

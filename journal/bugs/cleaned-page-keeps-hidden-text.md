@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: FormatsTest
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 **How it showed.** The real cleaning process was given a page with a name in a `hidden` element, in one with `display: none`, and in a `template`. It promised "a copy without the known kinds of hidden detail",
 and the copy showed the name three times. A saved page often has the name of whoever was signed in, in a closed menu. An SVG kept its layers that were switched off.

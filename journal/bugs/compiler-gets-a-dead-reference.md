@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: OptimisingCompilerTest
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 `Jvmti` makes a JNI local reference global in its next native call. Each `NativeFunction` had a handle of its own, so that the JDK would not stop between the two to compile one. But they all share the linker's inner handle, and a quiet router calls `clock` through it every second or so.
 

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: SlotsTest.aFloodfillCannotHideAThiefByPointingAtAnotherSlot
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 A floodfill's word only makes an owner look itself up, once in 15 s at most. [The alarm for free slots](thief-in-a-free-slot.md) added a second claim, with a lookup of other slots, under the same limit.
 So a replica that was first to make the false claim used the limit up, and the honest replicas' true one was never checked. Before that change any claim, true or false, led to the one right lookup.

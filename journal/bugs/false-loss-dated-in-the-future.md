@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: LossWarningTest.aBreakThatAWrongClockDatedAheadIsToldOfOnceAndHidesNoLaterOne
+    Found by: a model checking the project, on the way to 3fd9f7bd
 
 Five of 1,500 new seeds break `REASON`: a journalist "is warned of a loss, though at most one host has had a break". They are 9700335, 9700342, 9700357, 9700819 and 9701372. No other rule was reported.
 
@@ -25,4 +26,4 @@ If two hosts restart one after the other before that date, the desk is warned on
 The five seeds pass, though other changes have altered their histories too.
 
 Of 600 new seeds, 5200029, 5200186 and 5200288 break `REASON` in another way, with the desk as it was before this fix too. In each a lying host denies a real break at one check, and admits it at a later one, so a true warning comes late.
-All three pass if the liar leaves `unbroken_since` alone. The judge allows such a delay only for the lie `FALSE_RESTART`, and has not been loosened.
+All three pass if the liar leaves `unbroken_since` alone. [That is settled apart](liar-delays-a-warning.md).

@@ -1,6 +1,6 @@
 # Founding mail hosts in a network that had just started failed, with advice to wait an hour
 
-    Findings: new
+    Findings: K16
     Status: fixed
     Test: FirstErrandTest, GroupTest
 

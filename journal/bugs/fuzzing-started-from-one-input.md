@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: RunScriptTest
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 **How it showed.** A new target with nine seeds began with `INITED ... corp: 1`, and reached 87 edges in 40 s. With all its seeds it began at 361.
 

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: HugeFileTest
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 **How it showed.** A file of 3 GiB, read as a host's key or as a roster, gave an `OutOfMemoryError`. The configuration and the bootstrap file were read in the same way.
 

@@ -3,6 +3,7 @@
     Findings: new
     Status: open
     Test: ./hollowmere sim --explore --seed 152103000 --slots --out out/slots
+    Found by: a model checking the project, on the way to 3fd9f7bd
 
 At 42c14851, `sim --explore` ran 3,660 new seeds, where 10,000 were wanted. They were 160 from 152000000, and 500 from each thousand from 152100000 to 152106000. Of those ranges the second and sixth had `--unlisted`, and the fourth `--slots`.
 Three failed, all by promise 4. Three more were counted apart, as restarts that no design could pass.

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: ChatTest.aPasteThatChoosesInALaterLineIsNotSentToTheLastChoice
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 A terminal gives the chat a paste as one text. [The earlier fix](chat-sends-to-the-wrong-people.md) looked only at its first line.
 So the guide's own steps (`/rename`, `/to`, and the answer), pasted together, gave a source's name and the answer to whoever had been chosen before.

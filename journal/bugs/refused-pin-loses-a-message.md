@@ -3,6 +3,7 @@
     Findings: K3
     Status: fixed
     Test: DropStoriesTest.norAtHostsWithNoRoomForAPin
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 [The earlier fix](message-and-resend-erase-each-other.md) pins a message before its repeat is erased. If the hosts refused the pin, for a quota, a full disk or a revoked token, the repeat was erased all the same.
 The same story then lost a message that was `stored` and never acknowledged. The test injects the refusal at the owner's storage, and fills no real disk.

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: SyncFloodTest.oneAddressCannotKeepARouterHashingItsTable
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 Each question has its own salt, so its answer takes a hash of up to 400 router infos. They were charged only for their bytes, against a budget that grows with the line.
 In virtual time, one address had a relay with 100 Mbit/s and 500 floodfills answer 1,950 questions a second. That is 780,000 hashes a second on the router's thread. The CPU was not measured.

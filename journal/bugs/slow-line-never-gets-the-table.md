@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: FullTableTest
+    Found by: a model checking the project, on the way to 3fd9f7bd
 
 **How it showed.** While [a quicker start](../decisions/a-sources-start.md) was tried on narrow lines, in the simulator with 2,400 floodfills. With 500 kbit/s down, one source of 53 had joined after some minutes, and each moved 2 MB in its first 30 s. The table is 0.37 MB, or 6 s of that line.
 No network is that large yet. No test had both a large table and a slow line.

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: SocksProxyTest.anInvitationThatItsSiteHasNotSignedFailsTheLogin
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 It was rightly not used, but the site then seemed to be offline.
 

@@ -3,6 +3,7 @@
     Findings: new
     Status: fixed
     Test: ChatTest.aFullQuotaDoesNotKeepARemovedMemberAmongTheRecipients, ChatTest.norCanAGroupsFounderByBeingBlocked
+    Found by: a model reviewing changes that it had not written, on the way to 3fd9f7bd
 
 Two [fixes to the chat](../reviews/second-reading-of-drops-and-chat.md) each undid the other, for a group whose founder one has neither named nor written to.
 

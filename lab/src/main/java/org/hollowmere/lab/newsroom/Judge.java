@@ -120,8 +120,9 @@ final class Judge {
     void onDeskChecked(SimJournalist journalist, HostRuns before, List<String> warnings) {
         boolean warned = warnings.stream().anyMatch(warning -> warning.contains(MAY_HAVE_LOST));
         // A liar can wait before it seconds the break that it once made a restarted host tell of.
-        HostRuns last =
-                world.story.lies().contains(LyingHost.Lie.FALSE_RESTART) ? world.founders : journalist.lastFullCheck;
+        HostRuns last = journalist.lastFullCheck == null || world.story.lies().contains(LyingHost.Lie.FALSE_RESTART)
+                ? world.founders
+                : journalist.lastFullCheck;
         // After the faults nothing keeps a warning that has been shown, so it must have a new cause.
         if (warned && (healed || !journalist.seesLossWarning) && last != null) {
             String story = "is warned of a loss, though at most one host has had a break";
@@ -131,7 +132,10 @@ final class Judge {
         boolean full =
                 claimsAll(warnings) && warnings.stream().noneMatch(warning -> warning.contains("has not caught up"));
         // Under a fault, a host may have given its log and not its directory.
-        if (full && world.calm.hostsHaveAnsweredSince(journalist.startedAt)) journalist.lastFullCheck = before;
+        // A liar can deny a break that only one honest host knows of, so a check beside it settles only what it has
+        // warned of.
+        if (full && (warned || !world.hasHostileHost()) && world.calm.hostsHaveAnsweredSince(journalist.startedAt))
+            journalist.lastFullCheck = before;
     }
 
     void onWarning(Person person, String warning) {
