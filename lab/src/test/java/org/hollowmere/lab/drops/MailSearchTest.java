@@ -44,9 +44,9 @@ class MailSearchTest {
         assertThat(showings).anyMatch(count -> count > 50);
     }
 
-    /** In these, the copy that was shown had come from a file, was taken back, was missing from a cache, and had expired. */
+    /** In these, the copy that was shown had come from a file, was taken back, was missing from a cache, and had expired. In the last, the pins of a refused move made a label ambiguous. */
     @ParameterizedTest
-    @ValueSource(longs = {2026, 2033, 2111, 2113})
+    @ValueSource(longs = {2026, 2033, 2111, 2113, 30064})
     void storiesThatOnceFailed(long seed) throws Exception {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }

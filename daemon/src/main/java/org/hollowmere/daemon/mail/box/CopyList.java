@@ -29,7 +29,7 @@ record CopyList(long kind, long ballot, List<Named> copies) {
                     numberOf(parcel.label().toString()));
         }
 
-        /** One that is detached, or whose first pin has named it. */
+        /** One that is detached or has moved, or whose first pin has named it. */
         static Named without(KeyPin copy) {
             return new Named(copy, 0, 0);
         }

@@ -244,12 +244,13 @@ public final class Move {
             writeFingerprints(Arrays.copyOfRange(all, at, Math.min(all.length, at + RECORD_BYTES)));
     }
 
+    /** Without their streams, which get other names if the move is taken back. */
     private List<CopyList.Named> firstCopiesIn(Parcel parcel) throws StorageFailure {
         var originals = new Originals(scratch);
         var first = new ArrayList<CopyList.Named>();
         for (KeyPin copy : parcel.keyed()) {
             originals.onMet(copy);
-            if (!originals.isOnlyARepeat(copy)) first.add(CopyList.Named.of(copy, parcel, hosts));
+            if (!originals.isOnlyARepeat(copy)) first.add(CopyList.Named.without(copy));
         }
         return first;
     }

@@ -1,0 +1,19 @@
+# Drops had no verdict under their heaviest plan, with full hosts, or on expiry
+
+    Findings: K4
+    Status: open
+    Test: verify/harness/run drops five, verify/harness/run router full-hosts
+    Found by: a model reading the runs, at bac96f4a
+
+Each plan has now run to its end once, on four cores that builds and searches shared. None lost `stored` mail, or showed any after its ack.
+
+| plan | commit, seed | verdict |
+| --- | --- | --- |
+| drops `expiry`, which is new: 33 days pass, with a full drop and a resend | just before e4260422, 58001 | kept |
+| drops `two` | e4260422, 58002 | kept, with 11,246 confirmed |
+| drops `five` | e4260422, 58002 | **R83 broken**, with 24,569 confirmed. 42 of 2,765 streams failed, where 27 may, and hosts once took too long to serve again |
+| router `full-hosts`, which also fills a token and a drop | e4260422, 58002 | **R64 broken**: the full drop showed 7 messages, of which 6 had receipts |
+
+`five` ran while its cores were overloaded. The cause was not traced, and it has not been run on idle ones, so [the added writes](../decisions/what-an-ack-names.md) are not ruled out.
+
+In `full-hosts` the seventh had failed as `unknown` with `peer_full`. The socket's page says that such a message may still be read, so the plan seems to ask more than is promised. It has not been changed.
