@@ -19,6 +19,8 @@ The two short timeouts fit this: each came 300 s after four relays had died, whi
 
 **Fix.** The peer confirms an END with its own. Until it does, the END is repeated four times in 200 s, by other routes, and with a lookup from the second on. Nothing is repeated or confirmed among queues.
 
+On twelve real routers, ten streams were closed while the site was cut off for 12 s. Its answers 25 s later all timed out at bac96f4a, and are now refused with `stream_closed`.
+
 To linger passively for five minutes would cost no datagram, but would keep every closed stream's keys that long, and does nothing once the peer's leases of us are dead.
 
 **Cost.** One more datagram of 128 bytes for each stream. Its keys are erased a round trip later, or 215 s later if no confirmation comes. A side that had received messages now erases them sooner.

@@ -46,7 +46,7 @@ final class SleepingDestination implements Destination {
     private final Listener listener;
     private final Set<SleepingStream> waitingStreams = new LinkedHashSet<>();
     private final Queue<Lookup> waitingLookups = new ArrayDeque<>(0);
-    private Invitations invitations = new Invitations();
+    private final Invitations invitations = new Invitations();
     private @Nullable Call call;
 
     /** Whether the last call that hosted it had a use for it, as each has for the one that polls a mailbox. */
@@ -281,7 +281,6 @@ final class SleepingDestination implements Destination {
 
         void end() {
             ended = true;
-            invitations = hosted.invitations();
             streams.values().removeIf(stream -> stream.unbindIfUnused() && waitingStreams.add(stream));
             hosted.close();
         }

@@ -81,6 +81,20 @@ final class FalseDenialTest {
     }
 
     @Test
+    void norAfterTheLastInvitationThatWorkedIsRevoked() throws Refused {
+        App site = site(ada, ben);
+        App visitor = network.relays.getLast().hostUnpublished();
+        for (Readers.Invited reader : List.of(ada, ben)) {
+            send(visitor, reader);
+            network.run(5_000);
+        }
+        site.destination().admitOnly(Readers.of(network.crypto, keys, List.of(ada)));
+        network.run(30_000);
+        visitor.tell(site, new byte[1]);
+        assertThat(site.readers).containsExactly("ada", "ben", "ada");
+    }
+
+    @Test
     @ExpectedToFail("journal/bugs/not-found-in-a-partition.md")
     void norAcrossAPartitionOfOverTenMinutes() {
         App site = network.relays.getFirst().host(keys);

@@ -105,10 +105,6 @@ public final class LookupClient {
         invitations.add(invitation);
     }
 
-    public Invitations invitations() {
-        return invitations;
-    }
-
     public void onNack(long target, Nack nack) {
         if (nack != Nack.UNREACHABLE && nack != Nack.STALLED) return;
         tunnelRpc.onSilent(target);
@@ -280,9 +276,7 @@ public final class LookupClient {
         private @Nullable LeaseSet decryptAsReader(LeaseRecord record) {
             for (SiteInvitation invitation : query.key.invitations()) {
                 LeaseSet leaseSet = decrypt(record, invitation.readerSecret());
-                if (leaseSet == null) continue;
-                invitations.onAdmitted(invitation);
-                return leaseSet;
+                if (leaseSet != null) return leaseSet;
             }
             if (record.freshness().isFresh(env.time().latest()))
                 closedToUs =
