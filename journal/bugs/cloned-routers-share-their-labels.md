@@ -9,3 +9,5 @@
 
 **Fix.** It also comes from the directory's path, and the machine's id and name. A change of those costs only a label of the router's, for a stream whose label was used twice.
 Clones that are alike in all of them still count as [one router](old-ack-names-a-reused-label.md). A list of its own writers on each router's disk would tell those apart, and was not built.
+
+A tester has shown that cost by renaming the directory: the answer came under a label of the router's, and the old ack got `bad_request`.

@@ -53,3 +53,4 @@ Simulated, in the lab's `World`, whose round trip takes about 0.9 s. Each figure
 
 - A keyed message that is shown while hosts refuse pins can be [shown again after its ack](../bugs/unpinned-copy-comes-again.md).
 - [The labels that no rule can tell apart](../bugs/old-ack-names-a-reused-label.md).
+- Seed 40397 of the search fails. Two connections at once were each shown another stream as 2, and one sent the other's ack, which named its own. The story means to leave such acks out, but goes by when the connections opened, and not by when each was shown the label. It has not been changed.
