@@ -10,3 +10,5 @@ They were opened in the two seconds after one slot began to hear but not be hear
 So the lack of CPU is the likely cause, but no run has shown that it is the only one.
 
 At 635b8825, with seed 83001 and half as much stolen time or less, the slowest of 6,827 took 2.1 s.
+
+At 40fb8edf, with seed 91017 and four cores to itself, the slowest of 4,888 took 1.8 s. It has still not been run starved on purpose.
