@@ -97,3 +97,18 @@ Such answers no longer count, and `OutageCheck` looks back, and holds, for as lo
 - A router without the time pings 14 peers every 0.7 s, and discards answers that take over 3 s. That is most of the pings in a recovery.
 - [Fewer lists in an outage](lists-in-an-outage.md) was not taken. With 2,400 floodfills a hurried round still fetches lists, which 60 routers cannot show.
 - Nothing was run with two hostile subnets that keep the worst delay at 4 s. [The threat model](../../docs/threats/relays.md#late-neighbours) has what they should gain.
+
+## Patience only after most were late
+
+This was tried for [deaths among slow relays](../bugs/deaths-among-slow-relays-fail-messages.md), and is not merged. In a `VirtualNetwork(5, 11)`, three relays had an uplink delay of 2 s, and seven others died 20 s later.
+A hidden router sent 200 messages on new streams, 112 of them after the deaths. The seeds were 1 to 48, and single seeds differ widely.
+
+| | undelivered, of 9,600 | seeds with any |
+| --- | --- | --- |
+| bac96f4a | 531 | 14 |
+| with the cure above | 913 | 29 |
+| links and dials take other neighbours' delay only for a minute after most were late | 630 | 18 |
+| and `CircuitManager.patienceMillis` is 0 while `Links.latenessMillis` is | 430 | 15 |
+
+With the last row, `busy-cores` broke no promise on seeds 1 to 12. A mean of 273 messages failed, and the slowest restart took 39.2 s. It was not run on real processes, nor on `everyday`, `storm` or `outage`.
+Its price is that a dial no longer outlasts a long queue where only two neighbours are behind.
