@@ -63,6 +63,16 @@ class SlowNeighboursTest {
     }
 
     @Test
+    void norCanTwoMakeItWaitForOneThatHasBeenPrompt() {
+        fallBehind(2, 3_000);
+        neighbours.getLast().frozen = true;
+
+        talk(3_000);
+
+        assertThat(links.getLast().isAlive()).isFalse();
+    }
+
+    @Test
     void norCanAStallOfItsOwnLine() {
         talk(2_000);
         router.uplink.stalledUntil = network.now + 2_100;
