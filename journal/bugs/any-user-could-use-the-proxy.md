@@ -1,6 +1,6 @@
 # Every user of the machine could use SOCKS and SAM
 
-    Findings: new
+    Findings: K52
     Status: fixed
     Test: AllowedUsersIT
 
@@ -15,4 +15,7 @@ That needed a thread, batches and a cache, and SAM opens two connections for eac
 
 **Datagrams.** Each sender's socket is looked up. But some clients close their socket after each datagram, which leaves no owner, and a stranger can do the same. So a session's ID of 16 characters or more serves as a password, and a shorter one needs an open socket of an allowed user.
 
-**What remains.** An application with a long ID that is fixed, and not random, can have datagrams sent in its name by another user. That user can receive nothing. The console is still open to all users; it shows no address.
+**The console** was left open to all users, and its counters show when a router is busy. It now serves the same users (`andOnlyTheyAreShownTheConsole`). So a Prometheus that runs as another user must be named.
+A long ID also let in a sender whose socket was known to be a stranger's. It now counts only when the socket has no owner.
+
+**What remains** is [that case](closed-socket-sends-as-a-session.md).

@@ -1,6 +1,7 @@
 """Uses a router's local ports.
 
-The arguments are `greet HOST SOCKS_PORT SAM_PORT`, or as root `datagrams HOST UID SAM_PORT`.
+The arguments are `greet HOST SOCKS_PORT SAM_PORT`, `metrics HOST CONSOLE_PORT SAM_PORT`,
+or as root `datagrams HOST UID SAM_PORT`.
 """
 
 import os
@@ -19,6 +20,12 @@ def greet() -> None:
             connection.shutdown(socket.SHUT_WR)
             answer = connection.makefile("rb").read()
             print(answer.decode() if port == sam else f"socks {answer.hex()}")
+
+
+def metrics() -> None:
+    with socket.create_connection((host, number)) as connection:
+        connection.sendall(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        print(connection.makefile().read())
 
 
 def session(name: str, inbox: socket.socket) -> tuple[socket.socket, str]:
@@ -46,6 +53,7 @@ def datagrams() -> None:
 
     stranger, owner = udp_socket_of(number), udp_socket_of(0)
     send(stranger, "short", "from a stranger")
+    send(stranger, long_id, "from a stranger who knows a long ID")
     time.sleep(1)
     with udp_socket_of(number) as hurried:
         send(hurried, "short", "from a stranger's closed socket")
@@ -62,4 +70,4 @@ def datagrams() -> None:
     print("\n".join(received))
 
 
-{"greet": greet, "datagrams": datagrams}[part]()
+{"greet": greet, "metrics": metrics, "datagrams": datagrams}[part]()

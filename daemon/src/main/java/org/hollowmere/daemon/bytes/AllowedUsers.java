@@ -11,7 +11,7 @@ import org.hollowmere.node.problem.Problem;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which of this machine's users may use the router's SOCKS and SAM ports: its own, and those whom {@code --allow-user} names.
+ * Which of this machine's users may use the router's SOCKS and SAM ports and its console: its own, and those whom {@code --allow-user} names.
  * See journal/bugs/any-user-could-use-the-proxy.md.
  */
 public final class AllowedUsers {
@@ -38,7 +38,7 @@ public final class AllowedUsers {
         if (others.contains(EVERYONE)) return everyone(reactor);
         if (!SocketOwners.areKnown()) {
             throw new Problem(
-                    "This system does not say which user has made a connection, so --socks and --sam would be open to all of them.",
+                    "This system does not say which user has made a connection, so --socks, --sam and --console would be open to all of them.",
                     "On Linux, let the router use AF_NETLINK. Or, if you trust every user of this machine, add --allow-user '*'.");
         }
         var users = new HashSet<>(Set.of(SocketOwners.self()));
@@ -58,16 +58,27 @@ public final class AllowedUsers {
         return owner.isPresent() && allow(owner, "Another user was refused at the SOCKS or SAM port.");
     }
 
-    /** A sender that has closed its socket already can be anyone. */
-    public boolean allowSender(InetSocketAddress sender, InetSocketAddress receiver) {
-        return users.isEmpty()
+    /** Any thread may ask. */
+    public boolean includeClient(InetSocketAddress client, InetSocketAddress server) {
+        return users.isEmpty() || include(SocketOwners.ofClient(client, server));
+    }
+
+    /** A sender that has closed its socket already can be anyone, and needs a password. */
+    public boolean allowSender(InetSocketAddress sender, InetSocketAddress receiver, boolean hasPassword) {
+        if (users.isEmpty()) return true;
+        OptionalInt owner = SocketOwners.ofSender(sender, receiver);
+        return (owner.isEmpty() && hasPassword)
                 || allow(
-                        SocketOwners.ofSender(sender, receiver),
+                        owner,
                         "A datagram for SAM was dropped, since it came from another user, or from a socket that was closed at once.");
     }
 
+    private boolean include(OptionalInt owner) {
+        return owner.isPresent() && users.contains(owner.getAsInt());
+    }
+
     private boolean allow(OptionalInt owner, String warning) {
-        if (owner.isPresent() && users.contains(owner.getAsInt())) return true;
+        if (include(owner)) return true;
         if (reactor.now() >= nextWarningAt) {
             nextWarningAt = reactor.now() + WARN_EVERY_MILLIS;
             LoggerFactory.getLogger("router").warn("{} See --allow-user.", warning);

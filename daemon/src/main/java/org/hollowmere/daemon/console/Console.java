@@ -18,12 +18,14 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.problem.Problem;
 
 /**
  * Serves the page and /metrics on loopback. It can change nothing, and it answers from samples that the router's thread
@@ -58,6 +60,7 @@ public final class Console implements AutoCloseable {
     private final TrafficMeter traffic;
     private final IntSupplier mailboxesOffline;
     private final Supplier<Optional<NewsroomStatus>> host;
+    private final AllowedUsers users;
     private final Page page;
     private final HttpServer server;
     private volatile SampleHistory history;
@@ -70,7 +73,8 @@ public final class Console implements AutoCloseable {
             TrafficMeter traffic,
             IntSupplier mailboxesOffline,
             Supplier<Optional<NewsroomStatus>> host)
-            throws IOException {
+            throws IOException, Problem {
+        users = AllowedUsers.of(settings.apps().allowedUsers(), loop);
         this.host = host;
         this.loop = loop;
         this.traffic = traffic;
@@ -104,7 +108,13 @@ public final class Console implements AutoCloseable {
     private void serve(HttpExchange exchange) throws IOException {
         try (exchange) {
             HEADERS.forEach(exchange.getResponseHeaders()::set);
-            if (!isSameOrigin(exchange.getRequestHeaders())) {
+            if (!users.includeClient(exchange.getRemoteAddress(), exchange.getLocalAddress())) {
+                send(
+                        exchange,
+                        403,
+                        TEXT,
+                        "The console serves only the router's user, and those named with --allow-user.\n");
+            } else if (!isSameOrigin(exchange.getRequestHeaders())) {
                 send(exchange, 403, TEXT, "Type this page's address yourself, starting with http://127.0.0.1.\n");
             } else if (!exchange.getRequestMethod().equals("GET")) {
                 exchange.getResponseHeaders().set("Allow", "GET");

@@ -73,7 +73,7 @@ final class DatagramPort {
         String id = header.word(1);
         if (header.word(0).startsWith("3.")
                 && sessions.find(id) instanceof DatagramSubsession from
-                && (id.length() >= SECRET_ID_LENGTH || ports.users().allowSender(sender, receiver))) {
+                && ports.users().allowSender(sender, receiver, id.length() >= SECRET_ID_LENGTH)) {
             from.send(header.word(2), header, Arrays.copyOfRange(bytes, newline + 1, bytes.length));
         }
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** SOCKS and SAM on a real router, used by several users of this machine. */
+/** SOCKS, SAM and the console on a real router, used by several users of this machine. */
 class AllowedUsersIT {
     private static final int OWNER = 0;
     private static final int FRIEND = 60_001;
@@ -24,13 +24,15 @@ class AllowedUsersIT {
 
     private static int socks;
     private static int sam;
+    private static int console;
 
     @BeforeAll
     static void openPorts() throws Exception {
         assumeTrue(System.getProperty("user.name").equals("root"), "only root can be another user");
         socks = FreePorts.next();
         sam = FreePorts.next();
-        NETWORK.restart(ROUTER, "--socks=" + socks, "--sam=" + sam, "--allow-user=" + FRIEND);
+        console = FreePorts.next();
+        NETWORK.restart(ROUTER, "--console=" + console, "--socks=" + socks, "--sam=" + sam, "--allow-user=" + FRIEND);
     }
 
     @Test
@@ -49,6 +51,15 @@ class AllowedUsersIT {
     void aStrangerCannotSendDatagramsFromASessionWhoseIdHeGuesses() throws Exception {
         assertThat(as(OWNER, "datagrams", "127.0.0.1", STRANGER, sam).lines())
                 .containsExactlyInAnyOrder("from the owner", "from a closed socket with a long ID");
+    }
+
+    @Test
+    void andOnlyTheyAreShownTheConsole() throws Exception {
+        for (int user : new int[] {OWNER, FRIEND})
+            assertThat(as(user, "metrics", "127.0.0.1", console, sam)).contains(" 200 ", "hollowmere_");
+        assertThat(as(STRANGER, "metrics", "127.0.0.1", console, sam))
+                .contains(" 403 ", "--allow-user")
+                .doesNotContain("hollowmere_");
     }
 
     /** The script is passed as text, since other users may not be able to read the checkout. */
