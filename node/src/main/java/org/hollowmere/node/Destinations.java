@@ -12,6 +12,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Router;
@@ -33,6 +34,12 @@ public final class Destinations implements Opener {
             "One of this router's addresses is also online at another router, which gets some of what is sent to it."
                     + " Close it at one of the two, or give each a slot of its own."
                     + " If the other is not yours, the keys are stolen: announce a new address.";
+
+    public static String foreignSlotWarning(List<Integer> slots) {
+        return "One of this router's addresses is also online in slots that you have not said are yours: " + slots
+                + ". If they are, give each router its slot as K/N, where N is the number of routers."
+                + " If not, the keys are stolen: announce a new address.";
+    }
 
     /** As {@link Router#open}. */
     @FunctionalInterface
@@ -161,6 +168,16 @@ public final class Destinations implements Opener {
         @Override
         public void takeSlot(Slot slot) {
             destination.takeSlot(slot);
+        }
+
+        @Override
+        public void watchSlots(SlotSet foreign) {
+            destination.watchSlots(foreign);
+        }
+
+        @Override
+        public void onForeignSlot(int number) {
+            LoggerFactory.getLogger("router").warn(foreignSlotWarning(List.of(number)));
         }
 
         @Override

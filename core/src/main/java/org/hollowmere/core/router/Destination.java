@@ -4,6 +4,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
@@ -39,6 +40,9 @@ public interface Destination extends Resolver {
     /** Makes this one of several routers that serve the address. It must be called in the turn that opened it. */
     void takeSlot(Slot slot);
 
+    /** Looks for its keys in slots that are not its owner's, from now on. */
+    default void watchSlots(SlotSet foreign) {}
+
     /**
      * Makes a published destination private, or changes its readers. Anyone else's streams end. If this is called in the turn
      * that opened it, nothing is ever published under the address alone.
@@ -68,6 +72,9 @@ public interface Destination extends Resolver {
 
         /** Another router is online with the same keys and slot, and receives some of the traffic. Repeated while that lasts. */
         default void onDuplicate() {}
+
+        /** A router has come online with the same keys, in one of the slots that are watched. */
+        default void onForeignSlot(int number) {}
 
         /** Floodfills have acknowledged a changed lease set. */
         void onPublished(long version);

@@ -2,6 +2,7 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.membership.Reachability;
@@ -47,6 +48,7 @@ public record RouterStatus(
      * One destination's part of it.
      *
      * @param duplicated whether another router was recently online with the same keys
+     * @param foreignSlots those in which its keys were recently online, though they are not known to be its owner's
      * @param waiting the streams that have a message waiting for admission
      * @param heldBackBy what has kept its messages waiting in the last few seconds, if anything has
      */
@@ -56,11 +58,12 @@ public record RouterStatus(
             int outboundTunnels,
             int streams,
             boolean duplicated,
+            SlotSet foreignSlots,
             int waiting,
             @Nullable Bottleneck heldBackBy) {
         /** One that nothing holds back. */
         public OfDestination(boolean ready, int inboundTunnels, int outboundTunnels, int streams, boolean duplicated) {
-            this(ready, inboundTunnels, outboundTunnels, streams, duplicated, 0, null);
+            this(ready, inboundTunnels, outboundTunnels, streams, duplicated, SlotSet.NONE, 0, null);
         }
     }
 }

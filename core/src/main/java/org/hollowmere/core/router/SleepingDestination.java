@@ -13,6 +13,7 @@ import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.netdb.client.Invitations;
 import org.hollowmere.core.stream.Message;
@@ -134,6 +135,7 @@ final class SleepingDestination implements Destination {
                 now.outboundTunnels(),
                 now.streams() + waitingStreams.size(),
                 false,
+                SlotSet.NONE,
                 now.waiting() + waiting,
                 now.heldBackBy());
     }

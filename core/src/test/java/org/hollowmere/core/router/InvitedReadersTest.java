@@ -17,6 +17,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that only its invited readers can find or reach. */
 final class InvitedReadersTest {
@@ -59,6 +60,50 @@ final class InvitedReadersTest {
         assertThat(staying.openStreams).hasSize(1);
         assertThat(site.received).hasSize(2);
         staying.tell(site, new byte[1]);
+    }
+
+    @Test
+    void revokingAlsoEndsWhatTheSiteOpenedToAnyoneButARemainingReader() throws Refused {
+        App site = site(0, Slot.SOLE, ada, ben);
+        App staying = visitor(1, ada);
+        App revoked = visitor(2, ben);
+        for (App visitor : List.of(staying, revoked)) visitor.tell(site, new byte[1]);
+        App adas = network.relays.get(3).host(Seed.generate(network.random));
+        App bens = network.relays.get(4).host(Seed.generate(network.random));
+        adas.destination().useInvitation(invitationOf(ada));
+        adas.connect(site).send(new Message(new byte[1]));
+        Stream toAda = site.connect(adas);
+        Stream toBen = site.connect(bens);
+        for (Stream stream : List.of(toAda, toBen)) {
+            site.openStreams.add(stream);
+            stream.send(new Message(new byte[1]));
+        }
+        network.runUntil(() -> site.received.size() == 3 && adas.received.size() + bens.received.size() == 2);
+
+        site.destination().admitOnly(readers(ada, ben, reader("cem")));
+        network.run(1_000);
+        assertThat(site.openStreams).contains(toAda, toBen);
+
+        site.destination().admitOnly(readers(ada));
+        network.run(5_000);
+        assertThat(site.openStreams).contains(toAda).doesNotContain(toBen);
+        assertThat(bens.destination().status().streams()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/revoked-reader-sees-uptime.md")
+    void aRevokedReaderCannotLocateTheRecord() throws Malformed {
+        App site = site(0, Slot.SOLE, ada, ben);
+        SiteInvitation kept = invitationOf(ben);
+        site.destination().admitOnly(readers(ada));
+        network.run(60_000);
+        network.floodfills.forEach(floodfill -> floodfill.stored.clear());
+        network.run(660_000);
+
+        DailyKeys daily =
+                DailyKeys.ofPrivateSite(network.crypto, kept.siteSecret(), DailyKeys.day(VirtualNetwork.EPOCH));
+        var key = new BlindedKey(network.crypto.blind(address.reveal(), daily.blindingFactor()));
+        assertThat(network.floodfills).noneMatch(floodfill -> floodfill.stored.contains(key));
     }
 
     @Test
@@ -133,10 +178,12 @@ final class InvitedReadersTest {
 
     private App visitor(int router, Readers.Invited reader) {
         App visitor = network.relays.get(router).hostUnpublished();
-        visitor.destination()
-                .useInvitation(
-                        SiteInvitation.sign(network.crypto, keys, readers().siteSecret(), reader.secret()));
+        visitor.destination().useInvitation(invitationOf(reader));
         return visitor;
+    }
+
+    private SiteInvitation invitationOf(Readers.Invited reader) {
+        return SiteInvitation.sign(network.crypto, keys, readers().siteSecret(), reader.secret());
     }
 
     private Reason failureOf(App sender) throws Refused {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.Replication;
@@ -287,6 +288,27 @@ final class SlotsTest {
         serve(3);
         network.run(120_000);
         assertThat(isDuplicated(sole)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7})
+    void anOwnerWithSlotsIsWarnedOfOneThatIsNotHis(int thiefsSlot) {
+        serve(0, 1);
+        List<App> owners = List.of(app(0), app(1));
+        for (App owner : owners) owner.destination().watchSlots(SlotSet.ALL.without(new SlotSet(0b11)));
+        network.run(100_000);
+        assertThat(owners)
+                .allMatch(it -> it.destination().status().foreignSlots().isEmpty());
+
+        serve(thiefsSlot);
+        network.run(60_000);
+        assertThat(owners)
+                .allMatch(it -> it.destination().status().foreignSlots().equals(SlotSet.of(thiefsSlot)));
+
+        app(thiefsSlot).destination().close();
+        network.run(200_000);
+        assertThat(owners)
+                .allMatch(it -> it.destination().status().foreignSlots().isEmpty());
     }
 
     /** Both claims shared one limit on lookups, so a replica that made the false one first silenced the honest ones. */

@@ -14,6 +14,7 @@ import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.daemon.mail.drop.DropAddress;
 
 /** A request's fields, checked as they are taken, and the way to reply to it. */
@@ -39,11 +40,15 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
         throw expected(name, "true or false");
     }
 
-    Slot slot() throws Rejection {
-        if (!has("slot")) return Slot.SOLE;
-        if (fields.get("slot") instanceof Long number && number >= 0 && number < Slot.COUNT)
-            return Slot.of(number.intValue());
-        throw expected("slot", "a whole number from 0 to " + (Slot.COUNT - 1));
+    OwnSlots slot() throws Rejection {
+        if (!has("slot") && !has("slot_count")) return OwnSlots.SOLE;
+        if (!(fields.get("slot") instanceof Long number && number >= 0 && number < Slot.COUNT))
+            throw expected("slot", "a whole number from 0 to " + (Slot.COUNT - 1));
+        Slot here = Slot.of(number.intValue());
+        if (!has("slot_count")) return new OwnSlots(here, 0);
+        if (fields.get("slot_count") instanceof Long count && count > number && count <= Slot.COUNT)
+            return new OwnSlots(here, count.intValue());
+        throw expected("slot_count", "a whole number above the slot's, and at most " + Slot.COUNT);
     }
 
     /** The stream label exactly as the application wrote it, so that it can be echoed unchanged. */

@@ -7,12 +7,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.SiteInvitation;
-import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.mail.Placement;
 import org.hollowmere.daemon.mail.hosts.Token;
@@ -148,7 +148,7 @@ final class ApiSession {
         String name = request.has("name") ? name(request) : null;
         if (mailbox && name == null) throw Rejection.badRequest("A mailbox needs a name.");
 
-        Slot slot = request.slot();
+        OwnSlots slot = request.slot();
         if (slot.shared() && mailbox) {
             throw Rejection.badRequest(
                     "A mailbox cannot have a slot, since one router must see all its mail to store each message once."
@@ -242,7 +242,7 @@ final class ApiSession {
         return SiteKeys.load(services.directory(), name);
     }
 
-    private void bindDirect(PendingOpen attempt, SiteKeys keys, boolean publish, Slot slot) {
+    private void bindDirect(PendingOpen attempt, SiteKeys keys, boolean publish, OwnSlots slot) {
         if (attempt.isAnswered()) return;
         try {
             if (services.loop().destinations().isOpen(keys.seed())) attempt.fail(Rejection.taken());
@@ -255,7 +255,7 @@ final class ApiSession {
                         labelledStreams,
                         outputQueue,
                         services.forDrops());
-            if (binding != null && slot.shared()) binding.destination().takeSlot(slot);
+            if (binding != null) slot.applyTo(binding.destination());
             if (binding != null) keys.restrict(binding.destination());
         } catch (Refused e) {
             attempt.fail(Rejection.of(e.reason()));

@@ -33,6 +33,7 @@ public final class ErrorHints {
                             .formatted(Math.abs(error) / 1000, error > 0 ? "ahead of" : "behind"));
         }
         if (hasDuplicate(status)) advice.add(Destinations.DUPLICATE_WARNING);
+        onForeignSlots(status).ifPresent(advice::add);
         return advice;
     }
 
@@ -42,6 +43,14 @@ public final class ErrorHints {
         loop.transportTrouble()
                 .ifPresent(why -> advice.add("The last try to connect to a bridge failed: " + why + "."));
         return advice;
+    }
+
+    public static Optional<String> onForeignSlots(RouterStatus status) {
+        return status.destinations().stream()
+                .map(it -> it.foreignSlots().numbers())
+                .filter(slots -> !slots.isEmpty())
+                .findFirst()
+                .map(Destinations::foreignSlotWarning);
     }
 
     public static boolean hasDuplicate(RouterStatus status) {

@@ -104,6 +104,8 @@ final class StatusReport {
                 it.duplicated(),
                 "waiting",
                 it.waiting());
+        if (!it.foreignSlots().isEmpty())
+            report.put("foreign_slots", it.foreignSlots().numbers());
         Bottleneck bottleneck = it.heldBackBy();
         if (bottleneck != null) report.put("held_back_by", bottleneck.code());
         return report;

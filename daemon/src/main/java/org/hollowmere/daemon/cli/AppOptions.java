@@ -3,9 +3,9 @@ package org.hollowmere.daemon.cli;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.AllowedUsers;
+import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.newsroom.host.Notifier;
@@ -44,12 +44,12 @@ final class AppOptions {
             names = "--allow-user",
             paramLabel = "USER",
             split = ",",
-            description = "Let this user of the machine use --socks and --sam too, or with '" + AllowedUsers.EVERYONE
-                    + "' all of them. May be repeated.")
+            description = "Let this user of the machine use --socks, --sam and --console too, or with '"
+                    + AllowedUsers.EVERYONE + "' all of them. May be repeated.")
     private List<String> allowedUsers = new ArrayList<>();
 
-    // Shows the router's health to a browser and to Prometheus. Off because every user of the machine can read it, and
-    // it loads an HTTP server. Turn it on to watch a relay. See journal/decisions/operator-console-and-packages.md.
+    // Shows the router's health to a browser and to Prometheus. Off because it loads an HTTP server.
+    // Turn it on to watch a relay. See journal/decisions/operator-console-and-packages.md.
     @Option(
             names = "--console",
             paramLabel = "PORT",
@@ -68,11 +68,11 @@ final class AppOptions {
     // As --slot of the serve command, which says why it is off.
     @Option(
             names = "--serve-slot",
-            paramLabel = "K",
+            paramLabel = "K/N",
             converter = SlotNumber.class,
             description =
-                    "Be one of up to eight routers that keep those services online. Give each its own number, from 0 to 7.")
-    private Slot serveSlot = Slot.SOLE;
+                    "Be one of N routers, at most 8, that keep those services online. Give each its own K, from 0 to N - 1.")
+    private OwnSlots serveSlot = OwnSlots.SOLE;
 
     @Option(
             names = "--newsroom-host",
@@ -152,11 +152,11 @@ final class AppOptions {
         }
     }
 
-    static final class SlotNumber implements ITypeConverter<Slot> {
+    static final class SlotNumber implements ITypeConverter<OwnSlots> {
         @Override
-        public Slot convert(String text) {
+        public OwnSlots convert(String text) {
             try {
-                return Slot.parse(text);
+                return OwnSlots.parse(text);
             } catch (Malformed e) {
                 throw new TypeConversionException(e.getMessage());
             }

@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
         })
 final class KeysCommand {
     private static final Path PIPE = Path.of("-");
-    private static final int LONGEST_KEY_FILE = 64 << 10;
+    private static final int LONGEST_KEY_FILE = 128 << 10;
 
     @Command(name = "list", description = "Show this router's named destinations and their addresses.")
     void list(@Mixin DataOption data, @Mixin Output output) throws Problem {

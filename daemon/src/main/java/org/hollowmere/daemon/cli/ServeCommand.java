@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
-import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Target;
 import org.hollowmere.node.problem.Problem;
@@ -48,11 +48,11 @@ final class ServeCommand extends ClientCommand {
     // takes a round trip more. Turn it on at every router that has these keys. See journal/decisions/slots.md.
     @Option(
             names = "--slot",
-            paramLabel = "K",
+            paramLabel = "K/N",
             converter = AppOptions.SlotNumber.class,
             description =
-                    "Be one of up to eight routers that serve this address. Give each its own number, from 0 to 7.")
-    private Slot slot = Slot.SOLE;
+                    "Be one of N routers, at most 8, that serve this address. Give each its own K, from 0 to N - 1.")
+    private OwnSlots slot = OwnSlots.SOLE;
 
     @Override
     void checkUsage() {
@@ -68,7 +68,8 @@ final class ServeCommand extends ClientCommand {
     void talkTo(Client router) throws IOException, Problem {
         output.progress("Building tunnels and publishing the address...");
         var fields = new ArrayList<Object>(List.of("name", name, "target", target));
-        if (slot.shared()) Collections.addAll(fields, "slot", slot.number());
+        if (slot.shared()) Collections.addAll(fields, "slot", slot.here().number());
+        if (slot.count() > 0) Collections.addAll(fields, "slot_count", slot.count());
         String address = Client.await(router.request("serve", fields.toArray())).text("address");
         output.show(Json.object("ok", true, "address", address), address);
         output.progress("Serving. A visitor whose router has --socks 7480 can run:");

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a router offers to programs that know nothing of Hollowmere, and to a newsroom. A port that is null stays shut.
  *
- * @param allowedUsers who may use SOCKS and SAM, besides the router's own user
+ * @param allowedUsers who may use SOCKS, SAM and the console, besides the router's own user
  * @param newsroomHost the file with the host key, if the router is one of a newsroom's hosts
  * @param mailHost the same, for a group of mail hosts
  * @param newsroomRelay whether such a router relays for others all the same

@@ -42,6 +42,9 @@ record Finding(Level level, String title, String advice) {
             findings.add(
                     new Finding(Level.TROUBLE, "An address is online at two routers", Destinations.DUPLICATE_WARNING));
         }
+        ErrorHints.onForeignSlots(status)
+                .ifPresent(warning ->
+                        findings.add(new Finding(Level.TROUBLE, "An address is online in an unknown slot", warning)));
         history.latest()
                 .traffic()
                 .warning()

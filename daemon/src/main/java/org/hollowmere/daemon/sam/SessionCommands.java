@@ -3,12 +3,12 @@ package org.hollowmere.daemon.sam;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.daemon.bytes.LocalSocket;
+import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,7 @@ final class SessionCommands {
                 ? I2pKeys.revealPrivateKey(bridge.byteDestinations.newKeys(), bridge.crypto)
                 : given;
         Seed keys = parse(key);
-        Slot slot = slot(command);
+        OwnSlots slot = slot(command);
         Reactor reactor = bridge.ports.reactor();
         boolean primary = style(command).equals("PRIMARY") || style(command).equals("MASTER");
         SamSession created = bridge.sessions.open(
@@ -95,7 +95,7 @@ final class SessionCommands {
                     reactor.after(SamSession.LINGER_CHECK_MILLIS, () -> createLate(named, command, version, waitUntil));
             return;
         }
-        created.byteDestination().destination().takeSlot(slot);
+        slot.applyTo(created.byteDestination().destination());
         try {
             if (!primary) bridge.sessions.add(named, subsession(created, command, version));
         } catch (SamError error) {
@@ -141,10 +141,10 @@ final class SessionCommands {
         }
     }
 
-    private static Slot slot(Command command) throws SamError {
+    private static OwnSlots slot(Command command) throws SamError {
         String number = command.option("hollowmere.slot");
         try {
-            return number == null ? Slot.SOLE : Slot.parse(number);
+            return number == null ? OwnSlots.SOLE : OwnSlots.parse(number);
         } catch (Malformed e) {
             throw new SamError("hollowmere.slot: " + e.getMessage());
         }

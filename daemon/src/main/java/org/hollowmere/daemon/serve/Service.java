@@ -1,6 +1,6 @@
 package org.hollowmere.daemon.serve;
 
-import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 
@@ -11,7 +11,7 @@ import org.hollowmere.node.store.DataDirectory;
  * @param port the port that clients ask for, or {@link #ANY_PORT}
  * @param slot this router's, among those that serve the address
  */
-public record Service(String name, int port, Target target, Slot slot) {
+public record Service(String name, int port, Target target, OwnSlots slot) {
     public static final int ANY_PORT = 0;
     private static final int MAX_PORT = 65_535;
 
@@ -22,10 +22,10 @@ public record Service(String name, int port, Target target, Slot slot) {
                 DataDirectory.checkName(colon < 0 ? offeredAs : offeredAs.substring(0, colon)),
                 colon < 0 ? ANY_PORT : parsePort(offeredAs.substring(colon + 1)),
                 Target.parse(target),
-                Slot.SOLE);
+                OwnSlots.SOLE);
     }
 
-    public Service inSlot(Slot taken) {
+    public Service inSlot(OwnSlots taken) {
         return new Service(name, port, target, taken);
     }
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -18,6 +17,7 @@ import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.bytes.ByteStream;
 import org.hollowmere.daemon.bytes.Forwarder;
 import org.hollowmere.daemon.bytes.LocalPorts;
+import org.hollowmere.daemon.bytes.OwnSlots;
 
 /** The services that this router offers. Those with one name share a destination, which is online while any is. */
 public final class Sites {
@@ -36,7 +36,7 @@ public final class Sites {
     public boolean isTaken(Seed keys, Service service) {
         Site site = sites.get(keys);
         if (site == null) return byteDestinations.isOpen(keys);
-        if (service.slot().shared() && !service.slot().equals(site.slot)) return true;
+        if (service.slot().shared() && !service.slot().here().equals(site.slot.here())) return true;
         return site.at(service.port())
                 .filter(other -> !other.target().isSameService(service.target()))
                 .isPresent();
@@ -87,14 +87,14 @@ public final class Sites {
         final List<Offer> offers = new ArrayList<>();
         final ByteDestination byteDestination;
         final ProxyHeader proxyHeader;
-        final Slot slot;
+        final OwnSlots slot;
         boolean ready;
 
-        Site(Seed keys, Slot slot) throws Refused {
+        Site(Seed keys, OwnSlots slot) throws Refused {
             this.slot = slot;
             proxyHeader = new ProxyHeader(crypto, keys);
             byteDestination = byteDestinations.publish(keys, this);
-            byteDestination.destination().takeSlot(slot);
+            slot.applyTo(byteDestination.destination());
         }
 
         Optional<Service> at(int port) {

@@ -247,6 +247,7 @@ public record DataDirectory(Path root) {
             if (used) PrivateFiles.delete(usedMark(name));
             boolean erased = erase(file);
             var _ = erase(readers(name).path());
+            var _ = erase(readers(name).revocationsPath());
             if (isMailbox) adoptDestinationKeys(name, Seed.generate(new SecureRandom()));
             return erased;
         } catch (IOException e) {

@@ -24,6 +24,8 @@ import org.hollowmere.node.problem.Problem;
  * The {@link ReaderList} of one name, beside its keys. A name is private if it has that file, or if its key file says so.
  * So losing either, or restoring one from before, never opens the site to everyone.
  *
+ * <p>The revocations are also kept in a second file, so that a list from a backup or an export lets nobody back in.
+ *
  * <p>Private names that have the same keys are one site, so their lists are read and changed as one.
  */
 public record ReaderFile(DataDirectory directory, String name) {
@@ -55,7 +57,8 @@ public record ReaderFile(DataDirectory directory, String name) {
         refuseMailbox();
         Seed keys = directory.siteKeys(name);
         ReaderList list = change(() -> {
-            ReaderList old = mayBeLost && Files.notExists(path()) ? newList() : read().orElse(ReaderList.EMPTY);
+            ReaderList old =
+                    mayBeLost && Files.notExists(path()) ? newList() : read().orElse(withOtherNames(readRevocations()));
             return old.named(reader).isEmpty()
                     ? old.with(new Readers.Invited(reader, Seed.generate(new SecureRandom())))
                     : old;
@@ -96,9 +99,36 @@ public record ReaderFile(DataDirectory directory, String name) {
         return directory.destinationKeyFile(name).resolveSibling(name + SUFFIX);
     }
 
+    Path revocationsPath() throws Problem {
+        return path().resolveSibling(name + ".revoked");
+    }
+
+    /** The list has them too, so the site goes on without this copy. */
+    private ReaderList readRevocations() throws Problem {
+        try {
+            return parse(revocationsPath()).onlyRevocations();
+        } catch (NoSuchFileException | Malformed _) {
+            return ReaderList.EMPTY;
+        } catch (IOException e) {
+            throw Problem.cannot("read " + revocationsPath(), e, DataDirectory.CHECK_DISK);
+        }
+    }
+
+    private static ReaderList parse(Path file) throws IOException, Malformed {
+        return ReaderList.read(new WireReader(FileFormat.READERS.unwrap(Files.readAllBytes(file))));
+    }
+
+    private void write(ReaderList list) throws IOException, Problem {
+        PrivateFiles.replace(path(), FileFormat.READERS.wrap(list.toBytes()));
+        if (!list.revoked().isEmpty())
+            PrivateFiles.replace(
+                    revocationsPath(),
+                    FileFormat.READERS.wrap(list.onlyRevocations().toBytes()));
+    }
+
     private ReaderList readOwn() throws Problem {
         try {
-            return ReaderList.read(new WireReader(FileFormat.READERS.unwrap(Files.readAllBytes(path()))));
+            return parse(path()).merge(readRevocations());
         } catch (NoSuchFileException _) {
             throw unusable("is missing");
         } catch (Malformed e) {
@@ -128,13 +158,13 @@ public record ReaderFile(DataDirectory directory, String name) {
 
     /** Other names' lists may be old, so all their invitations end too. */
     private ReaderList newList() throws Problem {
-        ReaderList list = withOtherNames(ReaderList.EMPTY);
+        ReaderList list = withOtherNames(readRevocations());
         for (String reader : list.names()) list = list.without(reader);
         return list;
     }
 
     private ReaderList readIfPresent() throws Problem {
-        return Files.notExists(path()) ? ReaderList.EMPTY : read().orElseThrow();
+        return Files.notExists(path()) ? readRevocations() : read().orElseThrow();
     }
 
     /** Commands and the router both change the file, and neither may undo the other's revocation. */
@@ -147,9 +177,8 @@ public record ReaderFile(DataDirectory directory, String name) {
                                 .formatted(Readers.MAX, ReaderList.MAX_INVITATIONS),
                         "Nothing was changed. Revoke one, or let several people share an invitation.");
             }
-            byte[] content = FileFormat.READERS.wrap(next.toBytes());
-            PrivateFiles.replace(path(), content);
-            for (ReaderFile other : otherNames()) PrivateFiles.replace(other.path(), content);
+            write(next);
+            for (ReaderFile other : otherNames()) other.write(next);
             if (!isKeyMarked()) {
                 byte[] marked = FileFormat.PRIVATE_SITE_KEY.wrap(
                         directory.savedKeys(name).reveal());

@@ -4,8 +4,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -14,9 +16,10 @@ import org.hollowmere.core.wire.WireWriter;
 
 /**
  * A private site's invitations. Revoked ones are remembered, as in a two-phase set, so lists can be merged in any order and an
- * old one never lets a reader back in.
+ * old one never lets a reader back in. Another machine may have invited the same name, so each name's revocations are also
+ * counted, as in a causal-length set: an invitation ends if its list has missed one of them.
  *
- * @param revoked the first eight bytes of their secrets
+ * @param revoked the first eight bytes of their secrets, and a mark for each revocation of a name
  */
 public record ReaderList(List<Readers.Invited> invited, List<Long> revoked) {
     public static final ReaderList EMPTY = new ReaderList(List.of(), List.of());
@@ -60,27 +63,47 @@ public record ReaderList(List<Readers.Invited> invited, List<Long> revoked) {
     }
 
     ReaderList with(Readers.Invited reader) {
-        return merge(new ReaderList(List.of(reader), List.of()));
+        return merge(new ReaderList(List.of(reader), revoked));
     }
 
     ReaderList without(String name) {
-        return merge(new ReaderList(
-                List.of(),
-                named(name).stream()
-                        .map(reader -> reader.secret().revealPrefix())
-                        .toList()));
+        var more = new ArrayList<>(revoked);
+        more.add(mark(name, revocationsOf(name, Set.copyOf(revoked))));
+        named(name).forEach(reader -> more.add(reader.secret().revealPrefix()));
+        return merge(new ReaderList(List.of(), more));
+    }
+
+    ReaderList onlyRevocations() {
+        return new ReaderList(List.of(), revoked);
     }
 
     ReaderList merge(ReaderList other) {
         var allRevoked = new TreeSet<>(revoked);
         allRevoked.addAll(other.revoked);
-        var allInvited = new LinkedHashSet<>(invited);
-        allInvited.addAll(other.invited);
-        allInvited.removeIf(reader -> allRevoked.contains(reader.secret().revealPrefix()));
+        var allInvited = new LinkedHashSet<>(survivorsOf(allRevoked));
+        allInvited.addAll(other.survivorsOf(allRevoked));
         return new ReaderList(List.copyOf(allInvited), List.copyOf(allRevoked));
     }
 
     boolean isTooLong() {
-        return invited.size() > Readers.MAX || invited.size() + revoked.size() > MAX_INVITATIONS;
+        return invited.size() > Readers.MAX || 2 * invited.size() + revoked.size() > 2 * MAX_INVITATIONS;
+    }
+
+    private List<Readers.Invited> survivorsOf(Set<Long> allRevoked) {
+        Set<Long> known = Set.copyOf(revoked);
+        return invited.stream()
+                .filter(reader -> !allRevoked.contains(reader.secret().revealPrefix())
+                        && !allRevoked.contains(mark(reader.name(), revocationsOf(reader.name(), known))))
+                .toList();
+    }
+
+    private static int revocationsOf(String name, Set<Long> revoked) {
+        int count = 0;
+        while (revoked.contains(mark(name, count))) count++;
+        return count;
+    }
+
+    private static long mark(String name, int earlierRevocations) {
+        return Bytes.i64(new SodiumCrypto().hmac(new byte[Seed.SIZE], Bytes.ascii(earlierRevocations + " " + name)), 0);
     }
 }

@@ -67,6 +67,44 @@ class ReaderFileTest {
         assertThat(readersAt(west)).containsExactly("ben");
     }
 
+    @Test
+    void anImportedRevocationEndsTheInvitationThatThisMachineGaveToTheSameName() throws Exception {
+        file.invite("ben", false, crypto);
+        west.importKeys("site", east.exportKeys("site"));
+        for (int round = 0; round < 3; round++) {
+            file.invite("ada", false, crypto);
+            west.readers("site").invite("ada", false, crypto);
+            byte[] westsOwn = west.exportKeys("site");
+            west.importKeys("site", east.exportKeys("site"));
+            assertThat(readersAt(west)).containsExactly("ben", "ada", "ada");
+
+            file.revoke("ada");
+            west.importKeys("site", east.exportKeys("site"));
+            east.importKeys("site", westsOwn);
+
+            assertThat(readersAt(west)).containsExactly("ben");
+            assertThat(readersAt(east)).containsExactly("ben");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRevocationOutlivesAListThatIsLostOrRestored(boolean lost) throws Exception {
+        file.invite("ada", false, crypto);
+        file.invite("ben", false, crypto);
+        byte[] exported = east.exportKeys("site");
+        byte[] backup = Files.readAllBytes(file.path());
+        file.revoke("ada");
+
+        Files.delete(file.path());
+        if (lost) east.importKeys("site", exported);
+        else Files.write(file.path(), backup);
+
+        assertThat(readersAt(east)).containsExactly("ben");
+        file.invite("ada", false, crypto);
+        assertThat(readersAt(east)).containsExactly("ben", "ada");
+    }
+
     /** The router finds a site by its keys, so it would apply the list of whichever name was used last. */
     @Test
     void norWhenItIsImportedUnderAnotherName() throws Exception {

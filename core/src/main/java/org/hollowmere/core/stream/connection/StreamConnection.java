@@ -162,6 +162,10 @@ final class StreamConnection
         return reader == null ? null : reader.name();
     }
 
+    boolean isOfAReader() {
+        return !ended && reader() != null;
+    }
+
     void endUnlessAmong(Readers readers) {
         if (streamSender != null
                 && streamSender.isResponder()

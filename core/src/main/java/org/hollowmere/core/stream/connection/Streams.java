@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.connection;
 
+import java.util.HashSet;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
@@ -73,6 +74,17 @@ public final class Streams implements Tunnels.Listener {
     public void admitOnly(Readers readers) {
         context.sessions().admitOnly(readers);
         for (StreamConnection stream : context.streamTable().open()) stream.endUnlessAmong(readers);
+    }
+
+    /** Ends the streams to every address that has no reader's stream among {@code accepted}. */
+    public void keepOnlyToReadersOf(Streams accepted) {
+        var readers = new HashSet<Address>();
+        for (StreamConnection stream : accepted.context.streamTable().open()) {
+            if (stream.isOfAReader()) readers.add(stream.peer());
+        }
+        for (StreamConnection stream : context.streamTable().open()) {
+            if (!readers.contains(stream.peer())) stream.abort(Reason.STREAM_CLOSED);
+        }
     }
 
     /** What has kept messages waiting in the last few seconds, if anything has. */
