@@ -1,6 +1,6 @@
 # In a small network ten relays can find a published address at its restart
 
-    Findings: new
+    Findings: K19
     Status: open
     Test: HiddenServerTest
 

@@ -1,6 +1,6 @@
 # A flood from many addresses has a mailbox's keyed messages refused while it lasts
 
-    Findings: new
+    Findings: K27
     Status: no fix is possible
     Test: MailStoreTest
 
@@ -23,3 +23,7 @@ Nothing is lost or stored twice, messages without a key are stored, and the next
 | A list of senders that the reader trusts | It would protect those senders, as a new feature, but no stranger |
 
 The operator can raise the price without limit: the rate is proportional to `--mail-quota-mib`. That no rule helps does not show that 12 a second is the best default. The refusal is explicit, so promise 1 holds.
+
+**Known senders are now protected**, and the verdict is about strangers. The first 1,024 senders whose keys a run takes, while the quota has room, may each overdraw the reserve by four keys a round: by default four in six minutes.
+The debt delays others, so the disk's bound grows by at most one burst (`aFloodFromManyAddressesLeavesRoomForASenderWhoWroteBeforeIt`). The list is in memory, since the file must not show who wrote.
+So a restart during a flood ends the protection, and whoever first writes after 1,024 of the attacker's addresses has none.

@@ -1,6 +1,6 @@
 # A source's card or guard can match times with a host or a floodfill
 
-    Findings: new
+    Findings: K25
     Status: no fix is possible
     Test: SecondRoleTest
 

@@ -37,3 +37,5 @@ Neither was tried. Each would let the attacker delay or refuse the honest router
 **To try next.** The last of these, with what is left over also counted against a quota of the address that has not acknowledged it, so that builds toward it are refused. That lets him have the honest router's new tunnels refused, which he can do today by spending their common quota.
 
 **At a floodfill** he can likewise [spend the share of an endpoint](flood-spends-endpoints-share.md) whose address he has. In the test none of its 50 stores is taken.
+
+`manyBuildsAtOnceAreDeclinedThoughTheirAddressHasNoMemory` shows the ignored builds. Links acknowledge packets and not frames, so leaving a build unacknowledged would hold up the cells beside it too.

@@ -1,6 +1,6 @@
 # Filling two unpublished destinations shows whether a third shares their router
 
-    Findings: new
+    Findings: K24
     Status: open
     Test: SharedMemoryTest, SharedLineTest
 

@@ -1,6 +1,6 @@
 # Some routers that saw one visit are unknown to the next
 
-    Findings: new
+    Findings: K20
     Status: open
     Test: SecondRoleTest
 

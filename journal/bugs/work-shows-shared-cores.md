@@ -1,6 +1,6 @@
 # The pace of proofs of work shows that many destinations share a machine
 
-    Findings: new
+    Findings: K24
     Status: open
     Test: PowDifficultyTest
 

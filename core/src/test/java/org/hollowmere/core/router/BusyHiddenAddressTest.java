@@ -39,6 +39,18 @@ class BusyHiddenAddressTest {
         assertThat(inboundTunnelsUnderLoad(hidden.host(), PUBLISHED)).isEqualTo(PUBLISHED);
     }
 
+    @Test
+    @ExpectedToFail("journal/bugs/middle-hops-are-unbounded.md")
+    void fewRelaysEverLearnItsGuards() {
+        Machine hidden = network.join(network.bootstrap());
+        hidden.becomeHiddenServer();
+        App address = hidden.host();
+        network.run(1_500_000);
+
+        assertThat(address.paths.stream().map(path -> path.get(1).endpoint()).distinct())
+                .hasSizeLessThanOrEqualTo(4);
+    }
+
     /** The most that it has had at once, published or not. The load ends early once that is over {@code enough}. */
     private int inboundTunnelsUnderLoad(App address, int enough) throws Refused {
         var streams = new ArrayList<Stream>();

@@ -289,6 +289,16 @@ abstract class MailStories {
     }
 
     @Test
+    void aFloodFromManyAddressesLeavesRoomForASenderWhoWroteBeforeIt() throws Exception {
+        assertThat(store(keyed(1, "before"))).containsExactly(SAFE);
+        fillWithKeys();
+        flood(key -> 2 + key, 0);
+
+        var again = new Arrival(keyed(1, "during").stored(), Bytes.of(-1L), Mail.deadline(() -> 0));
+        assertThat(store(again)).containsExactly(SAFE);
+    }
+
+    @Test
     @ExpectedToFail("A new address costs next to nothing, and looks like any other sender's")
     void aFloodFromManyAddressesLeavesRoomWhileItLasts() throws Exception {
         fillWithKeys();

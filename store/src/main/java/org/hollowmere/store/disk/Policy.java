@@ -70,6 +70,11 @@ public interface Policy extends Format {
         return entry.account();
     }
 
+    /** When a host holds all the watches that it can, the account with the most makes room. */
+    default Tag accountOfWatch(Tag box, Holdings holdings) throws IOException {
+        return box;
+    }
+
     /** The records that one client is told are absent, if it asks for them by their ids. */
     @FunctionalInterface
     interface Hidden {

@@ -102,10 +102,12 @@ public record Reads(Shelf shelf) {
     }
 
     /** It completes once {@link #newer} has something. Empty if it has already, or too many are waiting. */
-    public Optional<CompletableFuture<Void>> awaitNewer(Selection selection, Place after) throws IOException {
+    public Optional<CompletableFuture<Void>> awaitNewer(Selection selection, Place after, Policy policy)
+            throws IOException {
         return shelf.use(table -> after.log() == table.end().log()
                         && table.list(selection, after.position(), 1).isEmpty()
-                ? shelf.watchers().add(selection)
+                ? shelf.watchers()
+                        .add(selection, policy.accountOfWatch(selection.boxes().getFirst(), table))
                 : Optional.empty());
     }
 

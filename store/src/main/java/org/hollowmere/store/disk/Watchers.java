@@ -1,9 +1,13 @@
 package org.hollowmere.store.disk;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.store.record.Entry;
@@ -21,18 +25,22 @@ final class Watchers {
     /** Tags may share their first bytes, and so their hash codes. */
     private final Map<Tag, List<Watcher>> byBox = new TreeMap<>();
 
+    /** The oldest first. */
+    private final Map<Tag, SequencedSet<CompletableFuture<Void>>> byAccount = new TreeMap<>();
+
     private int count;
 
     /** It completes with the next such record, unless its holder completes it first. Empty if there are too many. */
-    synchronized Optional<CompletableFuture<Void>> add(Selection selection) {
+    synchronized Optional<CompletableFuture<Void>> add(Selection selection, Tag account) {
         Tag box = selection.boxes().getFirst();
         List<Watcher> others = byBox.getOrDefault(box, List.of());
         if (others.size() >= MAX_PER_BOX) others.getFirst().due.complete(null);
-        if (count >= MAX_WATCHERS) return Optional.empty();
+        if (count >= MAX_WATCHERS && !makeRoomFor(account)) return Optional.empty();
         var watcher = new Watcher(selection, new CompletableFuture<>());
         byBox.computeIfAbsent(box, _ -> new ArrayList<>(1)).add(watcher);
+        byAccount.computeIfAbsent(account, _ -> new LinkedHashSet<>(2)).add(watcher.due);
         count++;
-        var _ = watcher.due.thenRun(() -> remove(box, watcher));
+        var _ = watcher.due.thenRun(() -> remove(box, account, watcher));
         return Optional.of(watcher.due);
     }
 
@@ -42,7 +50,16 @@ final class Watchers {
         }
     }
 
-    private synchronized void remove(Tag box, Watcher watcher) {
+    /** As in longest-queue drop, so that no account can keep another's watches out. */
+    private boolean makeRoomFor(Tag account) {
+        SequencedSet<CompletableFuture<Void>> own = byAccount.get(account);
+        var largest = Collections.max(byAccount.values(), Comparator.comparingInt(SequencedSet::size));
+        if (largest.size() <= 1 + (own == null ? 0 : own.size())) return false;
+        return largest.getFirst().complete(null);
+    }
+
+    private synchronized void remove(Tag box, Tag account, Watcher watcher) {
+        byAccount.computeIfPresent(account, (_, held) -> held.remove(watcher.due) && held.isEmpty() ? null : held);
         byBox.computeIfPresent(box, (_, watchers) -> watchers.remove(watcher) && watchers.isEmpty() ? null : watchers);
         count--;
     }

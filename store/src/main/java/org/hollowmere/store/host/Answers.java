@@ -67,7 +67,7 @@ final class Answers {
             if (request instanceof Request.Watch watch && response instanceof Response.Listing listing) {
                 server.cursor().set(listing.next().position());
                 if (server.mayHold() && listing.lines().isEmpty())
-                    reads.awaitNewer(watch.selection(), watch.after())
+                    reads.awaitNewer(watch.selection(), watch.after(), policy)
                             .ifPresent(until -> server.hold(until, Duration.ofSeconds(watch.seconds())));
             }
             Standing after = host.standingFor(caller);

@@ -44,12 +44,28 @@ class WatchersTest {
         assertThat(held.size()).isEqualTo(Watchers.MAX_WATCHERS + 1);
     }
 
+    @Test
+    void oneAccountCannotKeepAnothersWatchesOut() {
+        Tag strangers = box(-1);
+        for (int i = 0; i < Watchers.MAX_WATCHERS; i++) watch(i, strangers).ifPresent(held::add);
+
+        CompletableFuture<Void> tenants = watch(-2, box(-2)).orElseThrow();
+
+        assertThat(held.getFirst()).isDone();
+        assertThat(watch(-3, strangers)).isEmpty();
+        assertThat(tenants).isNotDone();
+    }
+
+    private Optional<CompletableFuture<Void>> watch(long box, Tag account) {
+        return watchers.add(Selection.of(List.of(SampleRecords.KIND), List.of(box(box))), account);
+    }
+
     private static Tag box(long number) {
         return new Tag(SampleRecords.id(number).reveal());
     }
 
     private void add(int kind, Tag box) {
-        Optional<CompletableFuture<Void>> due = watchers.add(Selection.of(List.of(kind), List.of(box)));
+        Optional<CompletableFuture<Void>> due = watchers.add(Selection.of(List.of(kind), List.of(box)), box);
         due.ifPresent(held::add);
     }
 }

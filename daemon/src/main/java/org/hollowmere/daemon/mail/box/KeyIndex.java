@@ -2,8 +2,10 @@ package org.hollowmere.daemon.mail.box;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
@@ -50,6 +52,9 @@ final class KeyIndex {
     private boolean isLoaded;
     private boolean hasHadRoom;
     private @Nullable KeyReserve reserve;
+
+    /** The first whose keys this run took while the quota had room. */
+    private final Set<Address> knownSenders = new HashSet<>();
 
     KeyIndex(Storage storage, Scratch scratch, Originals originals) {
         this.originals = originals;
@@ -158,8 +163,12 @@ final class KeyIndex {
                     "SELECT total(charge) FROM key_records WHERE newest >= ?", networkTime - MessageKey.LIFE_MILLIS);
             measuredAt = networkTime;
         }
-        if (charged < storage.quotaBytes()) hasHadRoom |= isLoaded;
-        else if (!reserve(networkTime).take(sender, networkTime)) return false;
+        if (charged < storage.quotaBytes()) {
+            hasHadRoom |= isLoaded;
+            KeyReserve.remember(sender, knownSenders);
+        } else if (!reserve(networkTime).take(sender, knownSenders.contains(sender), networkTime)) {
+            return false;
+        }
         charged += CHARGE_PER_KEY;
         return true;
     }

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail.box;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timers;
@@ -13,6 +14,11 @@ import org.hollowmere.core.time.Timers;
  */
 final class KeyReserve {
     private static final int BURST = 4096;
+
+    private static final int MAX_KNOWN = 1024;
+
+    /** All known senders together can overdraw no more than a round refills. */
+    private static final int SURE_PER_ROUND = BURST / MAX_KNOWN;
 
     /** The bucket's clock: the sum of the network time's steps forward, since that can also be set back. */
     private final Timers clock = new Timers(0);
@@ -36,14 +42,21 @@ final class KeyReserve {
         tokens.spend(tokens.tokens());
     }
 
-    boolean take(Address sender, long now) {
+    /** Later senders displace nobody, or a flood's addresses would. */
+    static void remember(Address sender, Set<Address> known) {
+        if (known.size() < MAX_KNOWN) known.add(sender);
+    }
+
+    /** A known sender's first few keys of a round may overdraw the bucket, and others then wait longer. */
+    boolean take(Address sender, boolean isKnown, long now) {
         clock.advance(clock.now() + Math.max(0, now - networkTime));
         networkTime = now;
         if (clock.now() >= roundEndsAt) {
             taken.clear();
             roundEndsAt = clock.now() + roundMillis;
         }
-        if (!tokens.has(1 + taken.getOrDefault(sender, 0))) return false;
+        int lately = taken.getOrDefault(sender, 0);
+        if (!(isKnown && lately < SURE_PER_ROUND) && !tokens.has(1 + lately)) return false;
         tokens.spend(1);
         taken.merge(sender, 1, Integer::sum);
         return true;

@@ -126,6 +126,15 @@ public final class MailPolicy implements Policy {
         return DropFormat.isOfDrop(entry.bytes()) ? DropPolicy.accountOf(entry, holdings) : entry.account();
     }
 
+    /** Anyone can make up a box and its credential, so all that are not registered drops share one account. */
+    @Override
+    public Tag accountOfWatch(Tag box, Holdings holdings) throws IOException {
+        if (!DropKey.isOfAnyDrop(box)) return DropFormat.NO_TENANT;
+        return Registration.find(box, holdings)
+                .map(it -> DropPolicy.account(it.grant(), DropFormat.REGISTRATION))
+                .orElse(DropFormat.NO_TENANT);
+    }
+
     @Override
     public Hidden hiddenFrom(Address caller, byte[] credential) {
         return DropPolicy.hiddenFrom(caller, credential);
