@@ -26,6 +26,7 @@ import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.protocol.Standing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupFolderTest {
     @Test
@@ -123,15 +124,8 @@ class GroupFolderTest {
     @Test
     void revocationsThatTheHostsHaveLostAreGivenAgain(@TempDir Path root) throws Exception {
         GroupFolder group = GroupFolder.create(root.resolve("group"));
-        var seed = new Seed(Arrays.copyOf(
-                FileFormat.MAIL_GROUP.unwrap(Files.readAllBytes(root.resolve("group/group.key"))), Seed.SIZE));
         Duration limit = Duration.ofMinutes(2);
-        try (var hosts = new FakeGroup(
-                root,
-                new FakeTransports(),
-                seed,
-                3,
-                key -> new MailPolicy(key.view().group(), 1 << 30))) {
+        try (var hosts = hostsOf(root)) {
             List<Integer> machines = List.of(
                     hosts.add(key(group.hostFile(0))),
                     hosts.add(key(group.hostFile(1))),
@@ -150,6 +144,37 @@ class GroupFolderTest {
                     "the revocation",
                     () -> hosts.host(machines.getFirst()).status().records() == 1);
         }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/backup-issues-revoked-token.md")
+    void aBackupLearnsOfARevocationFromTheHosts(@TempDir Path root) throws Exception {
+        GroupFolder group = GroupFolder.create(root.resolve("group"));
+        GroupFolder backup = backUp(root);
+        Duration limit = Duration.ofMinutes(2);
+        try (var hosts = hostsOf(root)) {
+            for (int seat = 0; seat < 3; seat++) hosts.start(hosts.add(key(group.hostFile(seat))));
+            Operator operator = group.operator(hosts.network.join());
+            assertThat(operator.found(limit)).isEqualTo(Operator.Opening.OPEN);
+            for (GroupFolder copy : List.of(group, backup)) copy.issue("ada", 1 << 20);
+            group.revoke("ada", operator.group(), limit);
+
+            var _ = backup.operator(hosts.network.join());
+
+            assertThat(backup.tenants()).singleElement().matches(GroupFolder.Tenant::isRevoked, "revoked");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/repeated-replace-hides-a-live-key.md")
+    void cancellingLeavesNoKeyOfARepeatedReplacement(@TempDir Path folder) throws Exception {
+        GroupFolder group = GroupFolder.create(folder);
+        Path first = group.replace(1, false);
+        group.replace(1, false);
+
+        group.cancelReplacement(1, showing(hostsInANewToken(folder)));
+
+        assertThat(first).doesNotExist();
     }
 
     @Test
@@ -174,6 +199,17 @@ class GroupFolderTest {
                 .hasMessageContaining("No unused key");
         assertThat(started).exists();
         assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("not known to serve");
+    }
+
+    private static FakeGroup hostsOf(Path root) throws Exception {
+        var seed = new Seed(Arrays.copyOf(
+                FileFormat.MAIL_GROUP.unwrap(Files.readAllBytes(root.resolve("group/group.key"))), Seed.SIZE));
+        return new FakeGroup(
+                root,
+                new FakeTransports(),
+                seed,
+                3,
+                key -> new MailPolicy(key.view().group(), 1 << 30));
     }
 
     private static Quorum showing(View view) {

@@ -230,6 +230,10 @@ public record DataDirectory(Path root) {
      * neither read nor deleted. False if the file was a link, so that the keys remain elsewhere.
      */
     public boolean deleteKeys(String name) throws Problem {
+        return deleteKeys(name, false);
+    }
+
+    public boolean deleteKeys(String name, boolean mayLoseMail) throws Problem {
         Path file = destinationKeyFile(name);
         boolean used = Files.exists(usedMark(name));
         boolean isMailbox = Files.exists(mailFile(name));
@@ -238,6 +242,11 @@ public record DataDirectory(Path root) {
             throw new Problem(
                     name + " is a mailbox, which needs its keys.",
                     "Delete the mailbox first, with the application socket's `delete_mailbox`.");
+        }
+        if (Files.exists(hostsFile(name)) && !mayLoseMail) {
+            throw new Problem(
+                    "Only the keys of " + name + " can read the mail that its hosts have, so nothing was deleted.",
+                    "Restore them with `hollowmere keys import`. To give up that mail, add --lose-mail.");
         }
         readers(name).copyToOtherNames();
         try {

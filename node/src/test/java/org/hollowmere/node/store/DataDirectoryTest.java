@@ -28,6 +28,19 @@ class DataDirectoryTest {
     }
 
     @Test
+    void damagedKeysAreKeptWhileHostsMayHaveTheirMail() throws Exception {
+        var _ = directory.destinationKeys("box");
+        Files.writeString(directory.hostsFile("box"), "a token");
+        Files.writeString(directory.destinationKeyFile("box"), "damaged");
+
+        assertThatThrownBy(() -> directory.deleteKeys("box")).hasMessageContaining("nothing was deleted");
+        assertThat(directory.destinationKeyFile("box")).hasContent("damaged");
+
+        directory.deleteKeys("box", true);
+        assertThat(directory.isMailbox("box")).isFalse();
+    }
+
+    @Test
     void aNameThatHasLostItsKeysTakesNoOthers(@TempDir Path folder) throws Exception {
         var own = new DataDirectory(folder);
         var keys = own.destinationKeys("box");
