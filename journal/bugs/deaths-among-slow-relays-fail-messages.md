@@ -1,15 +1,25 @@
 # When relays die beside slow ones, more messages fail than before the cure of the collapse
 
     Findings: new
-    Status: open
-    Test: none yet
+    Status: fixed
+    Test: SlowNeighboursTest.norCanTwoMakeItWaitForOneThatHasBeenPrompt
     Found by: a model trying to break that cure, at 0d8689b9
 
 **How it showed.** On real processes, all that 3 of 16 relays sent was delayed by 2 s, and seven others were killed. In the next 45 s, 85 of 676 messages on new streams between untouched routers failed: 18 timed out, and 67 were refused.
 On bac96f4a, 5 of 774 were refused. It showed in both runs, on shared cores, and not without the slow relays. Every failure was explicit and in time.
 
-**Cause.** Not traced, nor bisected. By reading, two slow subnets [lengthen a router's timeouts](../decisions/slowness-is-not-death.md), so dead tunnels are replaced late. `LinkEnd.probe` then also skips `probeHeldLinks`.
+**Cause.** Two slow subnets made every link take 15 s to fail, also those whose neighbours had always been prompt.
 
-**To try.** Skip those probes only under `Lateness`. Begin a silent tunnel's successor at the old timeout, and keep the tunnel until the new one.
+**Fix.** Such a link gets that patience only if most neighbours have been late in the last minute. Dials keep it.
 
-**The cure stays**, since [the collapse](collapse-on-full-cores.md) was worse: it failed over half of all messages in simulation, and did not end.
+Messages not delivered, of 4,800, in a copy of that story in virtual time, on the same 24 seeds:
+
+| | |
+| --- | --- |
+| bac96f4a | 363 |
+| with the cure of the collapse | 485 |
+| tunnels' timeouts are patient only under lateness, which was the first guess | 555 |
+| all links are, but that fails a test of the cure | 291 |
+| established links are: the fix | 318 |
+
+In the case that first showed it, on real processes, none of 574 failed, in one run.

@@ -182,7 +182,7 @@ public final class Chat {
 
     private void stop() throws Problem {
         if (session != null && session.inbox.hasUnfinishedFiles())
-            screen.note("A file has not come whole. Your hosts keep it for the next time.");
+            screen.note("A file has not come whole. To finish it, run the chat again on this machine.");
         loop.stop();
     }
 

@@ -26,7 +26,7 @@ final class Watchers {
     private final Map<Tag, List<Watcher>> byBox = new TreeMap<>();
 
     /** The oldest first. */
-    private final Map<Tag, SequencedSet<CompletableFuture<Void>>> byAccount = new TreeMap<>();
+    private final Map<Tag, SequencedSet<Watcher>> byAccount = new TreeMap<>();
 
     private int count;
 
@@ -38,7 +38,7 @@ final class Watchers {
         if (count >= MAX_WATCHERS && !makeRoomFor(account)) return Optional.empty();
         var watcher = new Watcher(selection, new CompletableFuture<>());
         byBox.computeIfAbsent(box, _ -> new ArrayList<>(1)).add(watcher);
-        byAccount.computeIfAbsent(account, _ -> new LinkedHashSet<>(2)).add(watcher.due);
+        byAccount.computeIfAbsent(account, _ -> new LinkedHashSet<>(2)).add(watcher);
         count++;
         var _ = watcher.due.thenRun(() -> remove(box, account, watcher));
         return Optional.of(watcher.due);
@@ -52,14 +52,14 @@ final class Watchers {
 
     /** As in longest-queue drop, so that no account can keep another's watches out. */
     private boolean makeRoomFor(Tag account) {
-        SequencedSet<CompletableFuture<Void>> own = byAccount.get(account);
+        SequencedSet<Watcher> own = byAccount.get(account);
         var largest = Collections.max(byAccount.values(), Comparator.comparingInt(SequencedSet::size));
         if (largest.size() <= 1 + (own == null ? 0 : own.size())) return false;
-        return largest.getFirst().complete(null);
+        return largest.getFirst().due.complete(null);
     }
 
     private synchronized void remove(Tag box, Tag account, Watcher watcher) {
-        byAccount.computeIfPresent(account, (_, held) -> held.remove(watcher.due) && held.isEmpty() ? null : held);
+        byAccount.computeIfPresent(account, (_, held) -> held.remove(watcher) && held.isEmpty() ? null : held);
         byBox.computeIfPresent(box, (_, watchers) -> watchers.remove(watcher) && watchers.isEmpty() ? null : watchers);
         count--;
     }
