@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: ChatTest.aFileThatOneMachineHasBegunArrivesWholeOnAnother has the sentence
+    Test: none, since only sentences changed
     Found by: a model trying to break that bound, at 63ac9f78
 
 **How it showed.** With a token of 100 MiB, Ben quit after 14 MB of 22. On a second machine the file could never end.

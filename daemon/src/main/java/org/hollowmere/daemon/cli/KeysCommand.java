@@ -79,7 +79,7 @@ final class KeysCommand {
                 "Delete a destination's keys. Without an exported copy, its address is lost permanently.",
                 "An application that has it open keeps it online until it stops.",
                 "A mailbox's can be deleted only if they are damaged or lost. With one copy, it keeps its mail and gets a new address.",
-"Mail at hosts can be read only with those keys."
+                "Mail at hosts can be read only with those keys."
             })
     void delete(
             @Mixin DataOption data,
@@ -88,9 +88,11 @@ final class KeysCommand {
             // Lets the deletion happen. Off because deleted keys cannot be recovered. Turn it on once they are
             // exported, or the address is no longer wanted.
             @Option(names = "--yes", description = "Confirm that this cannot be undone.") boolean confirmed,
-            // Frees a hosted mailbox's name. Off because its unread mail is lost. Turn it on if its keys cannot be restored.
+            // Frees a hosted mailbox's name. Off because its unread mail is lost. Turn it on if its keys cannot be
+            // restored.
             // See journal/bugs/keys-delete-loses-hosted-mail.md.
-            @Option(names = "--lose-mail", description = "Give up the unread mail that its hosts have.") boolean losesMail)
+            @Option(names = "--lose-mail", description = "Give up the unread mail that its hosts have.")
+                    boolean losesMail)
             throws Problem {
         if (!confirmed) throw new Problem("Deleted keys cannot be recovered.", "If you are sure, add --yes.");
         boolean erased = data.directory().deleteKeys(name, losesMail);
