@@ -34,3 +34,5 @@ So were the ten that were read of the real run. They end with the collapse, but 
 - **Neither 446 nor 40,000 real routers were run again.** No run with the cure had over 100 routers, so none had a large table.
 - On real processes, one of three seeds missed promise 4 by 0.3 s. That is [the restart on busy cores](many-destinations-restart.md), whose test is expected to fail.
 - While it recovers, a few lookups say `not_found` of a destination that is online (K39). Presumably its renewals were too late.
+
+In the simulator a restart still misses its 45 s on [one seed in 28](deaths-among-slow-relays-fail-messages.md).

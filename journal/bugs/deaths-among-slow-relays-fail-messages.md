@@ -23,3 +23,6 @@ Messages not delivered, of 4,800, in a copy of that story in virtual time, on th
 | established links are: the fix | 318 |
 
 In the case that first showed it, on real processes, none of 574 failed, in one run.
+A second attempt joined the third and fourth rows. On 48 seeds it left 430 undelivered, against 531 at bac96f4a and 913 with the cure. It was not taken, since it also fails that test. It was not compared with the fix on those seeds.
+
+**Cost.** None showed in `busy-cores`, on seeds 301 to 328: 6,426 messages failed, against 6,127 at 63ac9f78. Each missed promise 4 on one seed, with 48 and 50 s.

@@ -23,4 +23,6 @@ Seconds for twelve parts of 30 KiB, each to two peers, in virtual time. Two seed
 
 The two middle rows were not kept, since transfers would no longer give way to other destinations' short messages.
 
-**Cost.** The line is now full during a transfer, so a short message can meet the queue of one burst more often.
+On real routers the file of 600 kB was then stored in 144 s, in one run.
+
+**Cost.** The line is now full during a transfer, so a short message can meet the queue of one burst more often. On one seed of 100 simulated routers, the p99 of `attachments` went from 9.5 to 9.8 s, and that of `tenfold` stayed.
