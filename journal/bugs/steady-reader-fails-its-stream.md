@@ -1,17 +1,14 @@
-# A steady but slow reader had accepted messages fail, with no fault
+# A steady but slow reader has accepted messages fail, with no fault
 
     Findings: new
-    Status: fixed
-    Test: SteadyReaderTest, LoadTest.quickReceiptsOpenItToItsLimitAndNoFurther
+    Status: open
+    Test: SteadyReaderTest
     Found by: a model testing the core, at bac96f4a
 
 **How it showed.** An application acknowledged 50 messages a second. Of 5,000 that were accepted for it, 1,988 failed with `timeout`.
 
 **Cause.** A stream accepted 4,096 messages whatever the rate of receipts, and that reader needs 82 s for so many.
 
-**Fix.** A stream starts with room for 512. Beyond that it accepts what the last ten seconds' rate of receipts would settle in 20 s. If receipts keep coming and yet the oldest message has waited 5 s, that rule holds below 512 too.
+**A cure was built in 35bc9aed, and taken back.** A stream started with room for 512, and beyond that accepted what recent receipts would settle in 20 s. That passed this test, but [failed readers that acknowledge late or in batches](late-or-batched-acks-fail.md), which had worked.
 
-**What is left.** Nothing is known of a reader before its first receipt. One that takes under a dozen a second still fails a first burst of 512. A smaller start would stall applications that acknowledge in batches.
-
-**Cost.** The window grows about threefold in each round trip, so a first burst of 4,096 short messages takes some three round trips more. An application that acknowledges only after more than 512 messages now waits.
-`LoadTest.aFullWindowRefusesAndThenSaysWhenThereIsRoom` required a new stream to accept 4,096 at once, which was the bug. It now requires exactly 512, and the new test requires exactly 4,096 later.
+**To try.** The same, but only while receipts keep coming: after 5 s with none, wake the sender and allow 4,096. A reader of under a dozen a second would still fail a first burst.

@@ -27,12 +27,6 @@ public final class SendBuffer {
     /** This many unsent bytes are allowed whatever the stream's measured throughput. */
     private static final int MIN_BACKLOG = 256 << 10;
 
-    /** This many messages are allowed whatever the rate of receipts. A reader that takes a dozen a second has time for them. */
-    public static final int FIRST_MESSAGES = 512;
-
-    /** Beyond those, a message is accepted if the peer's application would reach it in this time. */
-    private static final long READ_WITHIN_MILLIS = 20_000;
-
     /** Longer than a lookup, or the wait for a retry in a congested network. */
     private static final long STALLED_MILLIS = 10_000;
 
@@ -129,8 +123,6 @@ public final class SendBuffer {
     private ArrayDeque<Entry> unsent = new ArrayDeque<>(1);
     private PriorityQueue<Slice> lost = new PriorityQueue<>(1, OLDEST_FIRST);
     private final RateMeter arrivedBytes = new RateMeter(10_000);
-    private final RateMeter receipted = new RateMeter(10_000);
-    private long receiptAt = Long.MIN_VALUE;
     private long nextSeq;
     private long bytesAcknowledged;
     private long arrivedAt = Long.MIN_VALUE;
@@ -191,16 +183,7 @@ public final class SendBuffer {
     public boolean hasRoom() {
         return bytes < MemoryBudget.STREAM_BYTES + loanOffered
                 && waiting.size() < MemoryBudget.STREAM_MESSAGES
-                && !outrunsReader()
                 && (unsentBytes < MIN_BACKLOG || unsentBytes < arrivedBytes.recentTotal(env.now()));
-    }
-
-    /** A reader that is far behind, and yet gives receipts, has shown that even the first allowance is too much. */
-    private boolean outrunsReader() {
-        long now = env.now();
-        boolean isBehind = now - oldestAcceptedAt() > STALLED_MILLIS / 2 && receiptAt > now - STALLED_MILLIS / 2;
-        return (isBehind || waiting.size() >= FIRST_MESSAGES)
-                && waiting.size() >= receipted.perSecond(now) * READ_WITHIN_MILLIS / 1000;
     }
 
     /** Whether a message would go into the memory of a loan. That is for what is on its way, and not for a queue. */
@@ -360,8 +343,6 @@ public final class SendBuffer {
                 && waiting.element().seq < receipts
                 && waiting.element().isAllSent()) {
             settleOldest();
-            receipted.add(1, env.now());
-            receiptAt = env.now();
         }
     }
 
