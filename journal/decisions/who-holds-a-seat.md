@@ -25,6 +25,6 @@ None of these was built.
 
 ## What remains
 
-- An old folder replaces a *seat*, whoever holds it now. It cannot name that holder as a former, so the holder is not drained, and says that its disk is to be kept.
+- An old folder replaces a *seat*, whoever holds it now. It cannot name that holder as a former, so [the other hosts remember it](../bugs/old-folder-leaves-holder-uncopied.md). It still says that its disk is to be kept.
 - It does name the holder that it knows, even if that was seized since. Such a host gets no seat and is given no records, but is copied from, within a liar's bounds, until the seat is next replaced.
 - `--cancel` cannot take back a copy of the key.

@@ -31,6 +31,7 @@ import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Today;
@@ -83,6 +84,44 @@ class GroupTest {
         group.kill(1);
 
         assertThat(readAll(TWO)).containsExactly(SampleRecords.id(1));
+    }
+
+    @Test
+    void aHolderThatAnOldFolderReplacesUnawaresIsCopiedFromEvenAfterRestarts() throws Exception {
+        Seats oldFolder = Seats.of(group.seatings());
+        int holder = group.replace(2, true);
+        group.kill(2);
+        group.start(holder);
+        group.awaitServing(0, 1, holder);
+        client.learn(group.seatings());
+        group.kill(0);
+        group.kill(1);
+        var one = new Patience(Assurance.ONE_HOST, Assurance.ONE_HOST, Duration.ofMinutes(2));
+        assertThat(write(one, SampleRecords.record(1)).assurance()).isEqualTo(Assurance.ONE_HOST);
+        group.kill(holder);
+
+        int successor =
+                group.add(oldFolder.replace("test", group.root, 2, false).key());
+        for (int host : List.of(0, 1, successor)) group.start(host);
+        group.awaitServing(0, 1, successor);
+        for (int host : List.of(0, 1)) group.restart(host);
+        group.awaitServing(0, 1, successor);
+        group.start(holder);
+
+        Polling.await(
+                "its record to be copied", () -> group.host(successor).status().records() == 1);
+    }
+
+    @Test
+    void aSeizedHolderIsNotTakenForOneThatWasOverlooked() {
+        Seats oldFolder = Seats.of(group.seatings());
+        Seats.Change holder = oldFolder.replace("test", group.root, 2, false);
+        Seats afterSeizure = holder.seats().replace("test", group.root, 2, true).seats();
+
+        assertThat(List.of(
+                        oldFolder.replace("test", group.root, 2, true),
+                        afterSeizure.replace("test", group.root, 2, false)))
+                .noneMatch(change -> change.seating().overlooks(holder.seating()));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.hollowmere.store.group;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
@@ -51,6 +52,18 @@ public record Seating(int seat, long rank, int number, Address host, List<Addres
     /** A list, with at most one for each seat. */
     public static List<Seating> readAll(WireReader in, GroupId group) throws Malformed {
         return Encoding.list(in, SEATS, _ -> read(in, group));
+    }
+
+    /**
+     * Whether this retires its seat's holder, but was signed in ignorance of that one: its number is no higher, or both
+     * succeed the same host. The successor of a seized host names no former, and overlooks nobody.
+     */
+    public boolean overlooks(Seating holder) {
+        return seat == holder.seat
+                && ORDER.compare(this, holder) > 0
+                && !formers.isEmpty()
+                && !formers.contains(holder.host)
+                && (number <= holder.number || !Collections.disjoint(formers, holder.formers));
     }
 
     @Override

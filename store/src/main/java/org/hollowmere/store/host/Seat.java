@@ -73,6 +73,11 @@ final class Seat {
         return views.view();
     }
 
+    /** The hosts without a seat that it copies from. */
+    synchronized List<Address> formers() {
+        return views.formers();
+    }
+
     synchronized void learn(View other) throws IOException {
         if (!views.learn(other)) return;
         round = new Round(view(), false);

@@ -6,9 +6,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -278,8 +278,8 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
     private void pair(Copier.Parts parts) {
         view = seat.view();
         Optional<Run> ours = seat.run();
-        var peers = new ArrayList<>(view.hosts());
-        if (ours.isPresent()) peers.addAll(view.formers());
+        var peers = new LinkedHashSet<>(view.hosts());
+        if (ours.isPresent()) peers.addAll(seat.formers());
         peers.remove(address);
         var next = new LinkedHashMap<Pairing, Copier>();
         for (Address peer : closed ? List.<Address>of() : peers) {

@@ -49,7 +49,7 @@ public record HostStatus(
         CLOCKS_DIFFER(
                 "This machine's date differs from the network's. Nothing expires until both say so. Set the clock."),
         NOT_COPIED(
-                "It has been replaced, and the other hosts do not copy from it. Keep its disk until you know that they lack no mail.");
+                "It has been replaced, and the other hosts may not copy from it. Keep its disk until you know that they lack no mail.");
 
         private final String text;
 
