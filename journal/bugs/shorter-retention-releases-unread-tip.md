@@ -18,4 +18,5 @@
 | Release once every present desk has said that it cannot open the letter | A removed desk or a backup may still open it, through `desk recover` |
 
 **What it costs.** Junk that was sealed to nobody now stays past its date until its host is 75% full, and with it the files and tombstones of the days around it. The oldest goes first, so it takes no room that newer mail needs, but it can raise the price.
+That has since come to need [a person's release](flood-ends-a-tips-grace.md).
 `OverdueTipTest` asserted that such junk goes at its date. It now asserts that no desk marks it, and that it goes when its room is needed.

@@ -228,6 +228,7 @@ class OverdueTipTest {
         for (int host = 1; host <= 3; host++) newsroom.stop(host);
         for (int host = 1; host <= 3; host++) newsroom.start(host, 10 * bytes);
         newsroom.awaitCaughtUp();
+        newsroom.releaseOverdue();
 
         awaitNoMail();
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A tip that no desk has fetched does not expire while there is room. All else does. */
+/** A tip that no desk has fetched does not expire unless it is released. All else does. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class UnfetchedMailTest {
@@ -74,7 +74,7 @@ class UnfetchedMailTest {
     }
 
     @Test
-    void withoutRoomTheOldestGoesFirstAndOnlyAfterItsDate(@TempDir Path root) throws Exception {
+    void withoutRoomTheOldestThatIsReleasedGoesFirst(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.confirm(newsroom.newSource(), "oldest");
@@ -90,6 +90,7 @@ class UnfetchedMailTest {
             }
 
             newsroom.network.daysAhead = 40;
+            newsroom.releaseOverdue();
             for (int host = 1; host <= 2; host++) awaitItems(newsroom, host, 1);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("next");
@@ -111,13 +112,13 @@ class UnfetchedMailTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/flood-ends-a-tips-grace.md")
     void aFloodDoesNotEndItsGrace(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.confirm(newsroom.newSource(), "tip");
             newsroom.network.daysAhead = 20;
             newsroom.confirm(newsroom.newSource(), "junk");
+            newsroom.releaseOverdue(); // Neither is overdue yet.
             long letters = newsroom.host(1).store().read(disk -> disk.bytesOf(Records.LETTERS));
             newsroom.network.daysAhead = 40;
             for (int host = 1; host <= 2; host++) {

@@ -493,6 +493,11 @@ final class FakeNewsroom implements AutoCloseable {
         return bytes.toByteArray();
     }
 
+    public void releaseOverdue() throws Exception {
+        Administration.edit(admin.folder().path(), Days.of(network.now()), Administration::releaseOverdue);
+        publish();
+    }
+
     @Override
     public void close() throws IOException, Malformed {
         desks.forEach(JournalistStore::close);

@@ -176,9 +176,18 @@ final class NewsroomCommand {
                     int days,
             @Option(names = "--retention-days", paramLabel = "N", description = "Change how long hosts keep mail.")
                     @Nullable
-                    Integer retentionDays)
+                    Integer retentionDays,
+            // Makes room after a flood. Off because a tip that no desk has fetched goes with the junk. Turn it on when
+            // hosts
+            // stay full though every desk has fetched. See journal/bugs/flood-ends-a-tips-grace.md.
+            @Option(
+                            names = "--release-overdue",
+                            description =
+                                    "Let hosts that are nearly full erase mail that is past its date now, even if no desk has fetched it.")
+                    boolean releaseOverdue)
             throws Problem {
         change(admin -> {
+            if (releaseOverdue) admin.releaseOverdue();
             admin.renew(
                     days,
                     checkRetention(requireNonNullElse(

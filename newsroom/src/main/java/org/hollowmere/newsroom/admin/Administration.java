@@ -255,6 +255,11 @@ public final class Administration {
         sign(List.of(new Dismissal(JournalistNames.find(roster().terms().journalists(), name))));
     }
 
+    /** Gives up the unfetched mail that is past its date today, as far as hosts need its room. */
+    public void releaseOverdue() throws Problem {
+        sign(List.of(new RosterEntry.Release(today)));
+    }
+
     public void renew(int days, int retentionDays) throws Problem {
         sign(List.of(), today + Math.min(days, Roster.MAX_DAYS + 1), retentionDays);
     }

@@ -184,6 +184,10 @@ public final class Roster {
                 .findFirst();
     }
 
+    public boolean releases(int expiry) {
+        return all(RosterEntry.Release.class).anyMatch(release -> expiry <= release.day());
+    }
+
     public boolean isDismissed(JournalistId id) {
         return dismissed.contains(id);
     }

@@ -17,6 +17,7 @@ public record RosterEntry(Statement statement, byte[] signature) {
     private static final int HIRING = 1;
     private static final int DISMISSAL = 2;
     private static final int RENEWAL = 3;
+    private static final int RELEASE = 4;
 
     public sealed interface Statement {
         void write(WireWriter out);
@@ -89,6 +90,14 @@ public record RosterEntry(Statement statement, byte[] signature) {
         }
     }
 
+    /** Lets hosts that are nearly full erase the mail that had expired by that day, even if no desk has fetched it. */
+    public record Release(int day) implements Statement {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(RELEASE).u32(day);
+        }
+    }
+
     /** Refuses a statement that no reader would accept. */
     public static RosterEntry sign(Seed root, Statement statement) throws Malformed {
         var newsroom = NewsroomId.of(root);
@@ -128,6 +137,7 @@ public record RosterEntry(Statement statement, byte[] signature) {
             case HIRING -> new Hiring(in.i64(), Journalist.read(in));
             case DISMISSAL -> new Dismissal(Journalist.read(in));
             case RENEWAL -> Renewal.read(in);
+            case RELEASE -> new Release(Encoding.number(in));
             default -> throw new Malformed("unknown code");
         };
     }

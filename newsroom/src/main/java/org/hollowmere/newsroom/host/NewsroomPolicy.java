@@ -13,6 +13,7 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.Tombstone;
@@ -131,13 +132,13 @@ public final class NewsroomPolicy implements Policy {
 
     @Override
     public boolean keeps(Entry entry, Holdings holdings, Today today) throws IOException {
-        boolean hasRoom = Usage.of(quota, holdings).of(entry.account()).percent() < HostStatus.NEARLY_FULL_PERCENT;
         return switch (records.open(entry)) {
             case NewsroomRecord.OfRoster(RosterEntry signed) -> needs(signed, today);
             case NewsroomRecord.Mail(var _, Item item) ->
                 switch (item.header().kind()) {
-                    case LETTER -> hasRoom && !unfetched.isFetched(entry.id(), holdings);
-                    case FILES -> hasRoom && unfetched.mayLinkTo(item.header());
+                    case LETTER -> !givesWay(entry, 0, holdings) && !unfetched.isFetched(entry.id(), holdings);
+                    case FILES ->
+                        !givesWay(entry, ResumeNote.LIFETIME_DAYS, holdings) && unfetched.mayLinkTo(item.header());
                     case NOTE -> false;
                 };
             // It must last as long as another host may keep what it deletes.
@@ -198,6 +199,18 @@ public final class NewsroomPolicy implements Policy {
 
     Prices prices() {
         return prices;
+    }
+
+    /**
+     * Junk looks like a tip that nobody has fetched. So a full host refuses new mail, until a person releases the old.
+     *
+     * @param daysEarlier by how much the item may be older than its letter
+     */
+    private boolean givesWay(Entry item, int daysEarlier, Holdings holdings) throws IOException {
+        return roster.get()
+                        .filter(held -> held.releases(item.expires() + daysEarlier))
+                        .isPresent()
+                && Usage.of(quota, holdings).of(item.account()).percent() >= HostStatus.NEARLY_FULL_PERCENT;
     }
 
     /** It holds at once, so that a host which cannot write still heeds it. */

@@ -65,7 +65,8 @@ final class OperatorWarnings {
             case CATCHING_UP, SILENT_PEER -> " `hollowmere newsroom replace-host` replaces one that is gone for good.";
             case VACANT_SEAT -> " If `hollowmere newsroom show` lists none, `add-host` makes its key.";
             case NEARLY_FULL, NO_ROOM_TO_COPY ->
-                " The quota is --newsroom-quota-mib. Journalists can also delete what they have read.";
+                " The quota is --newsroom-quota-mib. Journalists can also delete what they have read."
+                        + " If junk has filled it, let every desk fetch, and then publish `hollowmere newsroom renew --release-overdue`.";
             default -> "";
         };
         return "About the newsroom host: " + warning.text() + advice;
