@@ -9,4 +9,5 @@ A copy of the file `roster` from before the first `publish` founds empty hosts f
 
 **Fix.** A founding is dated: `unbroken_since` is minus its time, and hosts inherit that as they do a break. A desk remembers when it first saw the group serve, and warns of a later founding that two hosts agree on. Earlier programs take a negative time for none.
 
-**What is left.** A source remembers nothing, so it cannot tell a second founding from the first. Calling every founding a break would warn every source of a new newsroom for a month. A source is still shown how many of their messages are stored.
+**Sources.** A source remembers nothing, so it cannot tell a second founding from the first. Calling every founding a break would warn every source of a new newsroom for a month.
+So one who finds nothing under their phrase is told when the hosts were founded, for as long as earlier mail would have been kept. One who has written again since is only shown how many of their messages are stored.

@@ -94,7 +94,9 @@ class LossWarningTest {
             var card = newsroom.admin.roster().terms().journalists().getFirst();
             for (int host = 1; host <= 2; host++) restart(newsroom, host);
             assertThat(newsroom.sync(ada)).doesNotContain(WARNING);
-            newsroom.confirm(newsroom.newSource(), "lost");
+            SourceKeys source = newsroom.newSource();
+            newsroom.confirm(source, "lost");
+            assertThat(newsroom.visit(source).read().whyNoReplies()).doesNotContain("began with empty disks");
 
             for (int host = 1; host <= 2; host++) newsroom.stop(host);
             for (int host = 1; host <= 2; host++) newsroom.loseDisk(host);
@@ -103,6 +105,7 @@ class LossWarningTest {
             newsroom.publish();
             for (int host = 1; host <= 2; host++) restart(newsroom, host);
             assertThat(newsroom.sync(ada)).contains(WARNING);
+            assertThat(newsroom.visit(source).read().whyNoReplies()).contains("began with empty disks");
         }
     }
 

@@ -51,6 +51,7 @@ import org.hollowmere.store.platform.Today;
  * @param answers how many replies there have been, as far as anything still shows
  * @param assurance of the weakest listing
  * @param complete false if a host did not answer or had not caught up, so that there may be more
+ * @param foundedAt when the hosts began, if mail from before then would still be stored; otherwise 0
  * @param warnings what the source must be shown beside the replies
  */
 public record SourceThread(
@@ -66,11 +67,25 @@ public record SourceThread(
         int answers,
         Assurance assurance,
         boolean complete,
+        long foundedAt,
         List<String> warnings) {
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
     static final SourceThread NONE = new SourceThread(
-            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Map.of(), 0, Assurance.ALL, true, List.of());
+            List.of(),
+            0,
+            0,
+            0,
+            List.of(),
+            Map.of(),
+            List.of(),
+            Map.of(),
+            Map.of(),
+            0,
+            Assurance.ALL,
+            true,
+            0,
+            List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {
@@ -95,6 +110,7 @@ public record SourceThread(
                 0,
                 Assurance.NONE,
                 false,
+                0,
                 List.of(Text.of("source_incomplete")));
     }
 
@@ -108,7 +124,17 @@ public record SourceThread(
 
     /** It says that there are none only if every host has said so. */
     public String whyNoReplies() {
-        return Text.of(!complete ? "no_replies_so_far" : isEmpty() ? "no_history" : "no_replies");
+        String why = Text.of(!complete ? "no_replies_so_far" : isEmpty() ? "no_history" : "no_replies");
+        return isEmpty() && foundedAt > 0 ? why + " " + describeFounding() : why;
+    }
+
+    /** Only the source knows whether they wrote before it, and so whether it was the first. */
+    private String describeFounding() {
+        return Text.of("source_founded", minuteOf(foundedAt));
+    }
+
+    private static String minuteOf(long time) {
+        return Text.time(Math.ceilDiv(time, MINUTE.toMillis()) * MINUTE.toSeconds());
     }
 
     /** Only the source knows how many they have sent, so only they can tell whether one is missing. */
@@ -294,9 +320,8 @@ public record SourceThread(
             // Whatever would show when the source first wrote may be what was lost, so they are given the time.
             pages.getFirst().answered().agreedBreak().stream()
                     .filter(time -> Days.of(time) >= roster.oldestStoredDay(today.earliest()))
-                    .forEach(time -> warnings.add(Text.of(
-                            "source_may_have_lost",
-                            Text.time(Math.ceilDiv(time, MINUTE.toMillis()) * MINUTE.toSeconds()))));
+                    .forEach(time -> warnings.add(Text.of("source_may_have_lost", minuteOf(time))));
+            long foundedAt = pages.getFirst().answered().agreedFounding();
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
             Set<ItemId> noted = notes.stream()
@@ -320,6 +345,7 @@ public record SourceThread(
                             .orElse(0),
                     assurance,
                     complete && today.clocksAgree(),
+                    Days.of(foundedAt) >= roster.oldestStoredDay(today.earliest()) ? foundedAt : 0,
                     warnings);
         }
     }
