@@ -80,6 +80,25 @@ class SpareFolderTest {
     }
 
     @Test
+    void publishingFailsForAsLongAsAKeyWouldOustAHostThatItsSignerDidNotKnow(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            Administration spare = spare(newsroom, root);
+            for (int old = 1; old <= 2; old++) {
+                newsroom.replace(old, Leaving.LOST);
+                newsroom.awaitCaughtUp();
+            }
+
+            spare.replaceHost("2", Leaving.RETIRED);
+            for (int times = 0; times < 2; times++)
+                assertThatThrownBy(() -> publish(newsroom, spare))
+                        .hasMessageContaining("host-4.key must not be started");
+
+            reopen(newsroom, root).cancelReplacement("5");
+            assertThat(publish(newsroom, spare).holders()).hasSize(3);
+        }
+    }
+
+    @Test
     void anOldCopyOustsASeizedHostThatItHasNeverHeardOf(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             Administration spare = spare(newsroom, root);

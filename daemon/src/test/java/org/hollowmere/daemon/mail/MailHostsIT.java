@@ -15,6 +15,7 @@ import org.hollowmere.daemon.fixture.Events;
 import org.hollowmere.daemon.fixture.Probe;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -29,7 +30,8 @@ class MailHostsIT {
     static final RealNetwork NETWORK = new RealNetwork(16);
 
     @Test
-    void mailOutlivesItsRouterAndAHostAndAClosedGroupSaysSo(@TempDir Path folder) throws Exception {
+    void mailOutlivesItsRouterAndAHostAndAClosedGroupSaysSo(@TempDir Path folder, @TempDir Path backups)
+            throws Exception {
         String token = found(folder);
         String address;
         try (Client source = NETWORK.connect(SENDER)) {
@@ -57,11 +59,17 @@ class MailHostsIT {
             succeed("keys", "export", "box", keys, "--data", NETWORK.data(5));
             NETWORK.kill(5);
 
+            Path backup = backups.resolve("old");
+            Disks.copy(folder, backup);
+            succeed("mail-hosts", "replace", "1", "--dir", backup);
             NETWORK.kill(13);
             String newKey = succeed("mail-hosts", "replace", "1", "--seized", "--dir", folder)
                     .strip();
             NETWORK.restart(12, "--mail-host", newKey);
             Run.await("all three to serve", () -> operate(folder, "status").exitCode() == 0);
+            Run.Result conflict = operate(backup, "status");
+            assertThat(conflict.exitCode()).isNotZero();
+            assertThat(conflict.err()).contains("host-4.key must not be started");
             NETWORK.kill(14);
 
             succeed("keys", "import", "box", keys, "--data", NETWORK.data(6));
