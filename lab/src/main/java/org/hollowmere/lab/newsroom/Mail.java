@@ -42,6 +42,9 @@ final class Mail {
     /** If it is provisional, the journalists whose removal every honest host had had. */
     List<String> removedReaders = List.of();
 
+    /** Whether any desk has ever asked a host for it. */
+    boolean askedFor;
+
     boolean toldNotSent;
     boolean deletionAllowed;
     boolean deletionSent;

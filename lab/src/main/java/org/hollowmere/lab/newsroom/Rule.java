@@ -16,6 +16,8 @@ enum Rule {
     ERASED,
     /** A host keeps a confirmed letter until it expires, or until a reader deletes it. */
     KEPT,
+    /** A tip that no desk has asked for outlives its date, with its files. */
+    GRACE,
     /** A host that shows no warning has caught up, files included, so that another's disk can be replaced. */
     REPLACEABLE,
     /** Whoever misses a letter that had two receipts, because faults destroyed every copy, is warned of a loss. */

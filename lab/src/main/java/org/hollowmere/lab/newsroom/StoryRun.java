@@ -61,6 +61,7 @@ final class StoryRun {
             for (Step step : world.story.steps()) {
                 take(step);
                 world.truth.audit();
+                world.truth.checkGrace();
                 world.administrator.switchOffFormerHosts();
             }
             recover();
@@ -155,6 +156,7 @@ final class StoryRun {
         world.log.note("", "the final checks begin");
         world.judge.expectRecovery();
         world.judge.checkHosts();
+        world.truth.checkGrace();
         finish(() ->
                 world.sources.forEach(source -> source.readReplies(new Step.ReadReplies(source.thread, 1, false))));
         finish(() -> source(0).tip(new Step.Tip(0, 0, 1, 0)));

@@ -80,6 +80,15 @@ final class Truth {
         return mail.isConfirmed() && !mail.deletionSent && !mayHaveExpired(mail);
     }
 
+    /** A tip that no desk has asked for outlives its date. A liar or a lost disk can end that, as docs/protocol/store.md says. */
+    void checkGrace() {
+        if (!world.everyHost.stream().allMatch(SimHost::isHonest)) return;
+        for (Mail tip : all(mail -> !mail.reply && mail.hadTwoCopies && !mail.askedFor && mayHaveExpired(mail))) {
+            if (!tip.deletionSent && diskLosses() == tip.earlierDiskLosses)
+                world.log.check(Rule.GRACE, copies(tip) > 0, "", tip + " has been erased unfetched");
+        }
+    }
+
     /** How many honest hosts have the part of it that the fewest have. */
     int copies(Mail mail) {
         return mail.items().stream().mapToInt(this::copies).min().orElse(0);
@@ -309,6 +318,7 @@ final class Truth {
     private void onGet(SimMachine from, ItemId item) {
         for (SimJournalist journalist : world.journalists) {
             if (journalist.machine != from) continue;
+            all(mail -> mail.letters.contains(item)).forEach(mail -> mail.askedFor = true);
             // A desk that has the letter asks only for its tombstone.
             all(mail -> mail.letters.contains(item) && !journalist.hadAtUnlock.contains(mail.text))
                     .forEach(mail -> journalist.fetchedAt.put(mail, journalist.startedAt));
