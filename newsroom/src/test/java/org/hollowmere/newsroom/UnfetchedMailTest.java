@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tip that no desk has fetched does not expire unless it is released. All else does. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -135,7 +134,6 @@ class UnfetchedMailTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/two-restarts-revive-a-deleted-tip.md")
     void aDeletedTipDoesNotPassForItAfterBothOfTwoHostsRestart(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -164,6 +162,32 @@ class UnfetchedMailTest {
             newsroom.sync(ben);
 
             assertThat(FakeNewsroom.texts(ben)).isEmpty();
+        }
+    }
+
+    @Test
+    void butADiskFromBeforeATipDoesNotEndItByCopyingALeaversMark(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.stop(2);
+            Disks.copy(newsroom.disk(2), root.resolve("snapshot"));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            newsroom.confirm(newsroom.newSource(), "tip");
+            newsroom.sync(ada);
+            newsroom.admin.removeJournalist("Ada");
+            newsroom.publish();
+            newsroom.network.daysAhead = 45;
+            for (int host = 1; host <= 2; host++) newsroom.stop(host);
+            Disks.wipe(newsroom.disk(2));
+            Disks.copy(root.resolve("snapshot"), newsroom.disk(2));
+            for (int host = 1; host <= 2; host++) newsroom.start(host);
+            newsroom.awaitCaughtUp();
+
+            newsroom.sync(ben);
+
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("tip");
         }
     }
 

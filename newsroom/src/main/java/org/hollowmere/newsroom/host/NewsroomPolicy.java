@@ -29,6 +29,7 @@ import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 
@@ -155,6 +156,13 @@ public final class NewsroomPolicy implements Policy {
     public List<Integer> revivableKinds() {
         return Records.select(List.of(), Kind.LETTER, Kind.PROVISIONAL_LETTER, Kind.FILES)
                 .kinds();
+    }
+
+    /** Any fetch mark will do, even a former journalist's: it lets go only a letter that this disk has erased already. */
+    @Override
+    public boolean hasTraceOf(RecordId letter, Holdings holdings, long position) throws IOException {
+        return holdings.list(UnfetchedMail.marksOf(letter), 0, 1).stream()
+                .anyMatch(mark -> mark.position() <= position);
     }
 
     @Override

@@ -39,9 +39,12 @@ final class UnfetchedMail {
         this.roster = roster;
     }
 
+    static Selection marksOf(RecordId letter) {
+        return Records.select(List.of(new Tag(letter.reveal())), Kind.FETCHED);
+    }
+
     boolean isFetched(RecordId letter, Holdings holdings) throws IOException {
-        Selection marks = Records.select(List.of(new Tag(letter.reveal())), Kind.FETCHED);
-        for (Listed line : holdings.list(marks, 0, Entry.MAX_BATCH)) {
+        for (Listed line : holdings.list(marksOf(letter), 0, Entry.MAX_BATCH)) {
             if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.Fetched fetched
                     && roster.isPresent(fetched.mark().journalist())) return true;
         }

@@ -102,6 +102,11 @@ public interface Policy extends Format {
         return List.of();
     }
 
+    /** Whether the log, up to that position, has a record which shows that the group once had this one. */
+    default boolean hasTraceOf(RecordId overdue, Holdings holdings, long position) throws IOException {
+        return false;
+    }
+
     /** The disk has been checked, at the start or after damage. No request has used it yet. */
     default void onOpened(Holdings holdings) throws IOException {}
 

@@ -177,14 +177,15 @@ public record Reads(Shelf shelf) {
                 .toList();
     }
 
-    /** For each, whether it has expired by that day, and this disk has nothing under its id. */
-    public Response.Differences findGone(List<Range.Key> keys, int day) throws IOException {
+    /** For each, whether it has expired by that day, and this disk has nothing under its id. A disk that may be old must also have served since it came. */
+    public Response.Differences findGone(List<Range.Key> keys, int day, boolean mayBeOld) throws IOException {
         return shelf.use(table -> {
             var gone = new ArrayList<Boolean>();
             for (Range.Key key : keys) {
                 gone.add(key.expires() <= day
                         && key.id().length == Id.SIZE
-                        && table.holding(new RecordId(key.id())).isAbsent());
+                        && table.holding(new RecordId(key.id())).isAbsent()
+                        && (!mayBeOld || shelf.hasServedSince(new RecordId(key.id()))));
             }
             return new Response.Differences(gone, table.end());
         });

@@ -12,6 +12,7 @@ import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.sql.Database;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,10 @@ public final class Shelf implements Closeable {
     private volatile boolean hasFoundDamage;
     private volatile int percentFull;
     private final long quota;
+
+    /** Where the log ended when the disk was opened, if it had served since it last caught up. */
+    private long servedUpTo;
+
     private boolean needsSalvage;
     private boolean closed;
 
@@ -88,6 +93,12 @@ public final class Shelf implements Closeable {
             needsSalvage = false;
             load();
         }
+        servedUpTo = trust() == Trust.USED ? use(open -> open.end().position()) : 0;
+    }
+
+    /** Whether it served at a time when the group had this record. The disk is then not too old to have had it. */
+    public boolean hasServedSince(RecordId overdue) throws IOException {
+        return use(open -> policy.hasTraceOf(overdue, open, servedUpTo));
     }
 
     public boolean isOpen() {

@@ -8,6 +8,6 @@ public enum Trust {
     FOUNDING,
     /** It has once had every confirmed record. It may have been put back from a copy since. */
     USED,
-    /** It was empty, and the operator has accepted the loss. Its host has yet to serve. */
+    /** Its host has yet to serve since the operator accepted its loss, or since it began to copy as one of two. */
     REOPENED
 }

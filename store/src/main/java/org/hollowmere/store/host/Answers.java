@@ -154,9 +154,8 @@ final class Answers {
                 isPeer
                         ? reads.findGone(
                                 keys,
-                                parts.seat().knowsWhatIsGone()
-                                        ? parts.network().today().earliest()
-                                        : -1)
+                                parts.network().today().earliest(),
+                                !parts.seat().knowsWhatIsGone())
                         : notAllowed;
             case Request.Open(byte[] warrant, boolean founding) ->
                 isOperator(caller, warrant) ? open(founding) : notAllowed;

@@ -24,6 +24,7 @@ import org.hollowmere.store.disk.Overdue;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.disk.Reads;
 import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.disk.Trust;
 import org.hollowmere.store.disk.Writer;
 import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.View;
@@ -342,13 +343,18 @@ final class Copier implements AutoCloseable {
 
     private void store(List<byte[]> records, boolean peerServes) throws IOException {
         Today today = host.network.today();
-        Overdue doubted =
-                peerServes || !host.seat.knowsWhatIsGone() ? Overdue.NONE : Overdue.by(today.earliest(), host.policy);
+        Overdue doubted = peerServes ? Overdue.NONE : Overdue.by(today.earliest(), host.policy);
         List<Writer.Offer> offers =
                 Futures.mapOnAllCores(records, CHECKED_PER_THREAD, bytes -> verify(bytes, doubted, today)).stream()
                         .flatMap(Optional::stream)
                         .map(entry -> new Writer.Offer(entry, peer.admission(entry.isTombstone() ? 0 : entry.size())))
                         .toList();
+        // A trace may be copied before its record. If this run ends in between, the next must not take the record for
+        // gone.
+        if (!offers.isEmpty()
+                && !host.seat.knowsWhatIsGone()
+                && host.shelf.trust() == Trust.USED
+                && host.seat.awaits(address)) host.shelf.setTrust(Trust.REOPENED);
         peer.checkTaken(host.writer.store(offers));
     }
 
@@ -356,7 +362,7 @@ final class Copier implements AutoCloseable {
     private Optional<Entry> verify(byte[] record, Overdue doubted, Today today) throws IOException {
         try {
             Entry entry = host.policy.verify(record);
-            if (doubted.includes(entry)) {
+            if (doubted.includes(entry) && (host.seat.knowsWhatIsGone() || host.shelf.hasServedSince(entry.id()))) {
                 hasLeftOverdue = true;
                 return Optional.empty();
             }
