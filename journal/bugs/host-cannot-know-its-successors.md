@@ -1,6 +1,6 @@
 # Hosts that know none of the present hosts are believed until one of those reaches them
 
-    Findings: new
+    Findings: K12
     Status: no fix is possible
     Test: PublicationTest
 

@@ -24,3 +24,10 @@ Letting the serving peer vouch for the restarted disk fails too, as does any oth
 
 A and B get the same packets in both. In the second, which has one old disk, a record that they confirm is missing from a read of A' and C. So they must not confirm in the first.
 Only a bound on time could tell the two apart: a replacement without the old host's consent would have to wait for longer than any restart that is to be vouched for. Dead hosts are the usual reason to replace one, and safety would come to rest on clocks.
+
+**A second reader agrees,** by reading, and without running the model again. The second world needs only one replacement and one old disk, each of which the store promises to survive. These meet it too:
+
+- *Let A vouch that B's disk has all that it last showed.* So has the copy.
+- *Let B mark its disk at a clean stop.* Backups are usually taken after one.
+- *Make reads wait for B after a replacement.* That moves the outage: a group that has replaced a dead host could no longer spare B.
+- *Keep a counter apart from B's disk.* That would tell the worlds apart, but rented machines have none that a snapshot leaves out.
