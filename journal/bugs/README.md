@@ -4,35 +4,48 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [A drop's large backlog is read at only about 60 messages a second](backlog-is-read-slowly.md)
+- [A backup of the operator's folder says that a revoked token is not](backup-issues-revoked-token.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
+- [Cells behind a picture leave without a question](cells-behind-a-picture.md)
+- [Another user who knows a long SAM ID can send datagrams from it](closed-socket-sends-as-a-session.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
-- [Text behind a picture leaves without a question](covered-text-is-not-found.md)
-- [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
+- [Drops had no verdict under their heaviest plan, with full hosts, or on expiry](drops-had-no-verdict.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [A flood makes the hosts erase an unfetched tip that is past its date](flood-ends-a-tips-grace.md)
+- [Among few relays, the first message to a restarted destination can fail though it is ready](first-message-meets-the-old-run.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
+- [A large mailbox with one copy refuses mail until its file has been checked](large-file-refuses-mail-at-its-start.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
-- [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
+- [Nothing bounds the relays that learn a hidden address's guards](middle-hops-are-unbounded.md)
 - [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
 - [A relay that has not measured its line accepts more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
+- [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
+- [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
+- [An old ack erases a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
+- [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
 - [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)
-- [An ack that is sent again after a restart can erase another router's stream with the same label](repeated-ack-erases-twins-mail.md)
-- [In a saved transcript, a source's text can pose as a colleague's reply](saved-text-poses-as-a-reply.md)
+- [A repeated `mail-hosts replace` forgets the first key, which still works](repeated-replace-hides-a-live-key.md)
+- [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
+- [A router whose round trips take over 5 s does not come back after a restart](round-trips-over-five-seconds.md)
+- [The mail of two runs changes places if the network's time goes back](runs-swap-when-time-goes-back.md)
+- [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
+- [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
+- [A large database, very many streams or many stuck readers cause stalls](stalls-under-large-loads.md)
 - [With a third of the CPU that they need, routers accept messages and let them time out](starved-routers-accept-and-time-out.md)
+- [A steady but slow reader has accepted messages fail, with no fault](steady-reader-fails-its-stream.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
+- [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [Transfers leave a slow line idle, and at 128 kbit/s a chat's file hardly moves](transfers-leave-a-slow-line-idle.md)
-- [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
+- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
+- [A keyed message that was shown while the hosts were full can come again after its ack](unpinned-copy-comes-again.md)
+- [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
@@ -50,7 +63,6 @@ Written by `scripts/journal-index`.
 
 - [A source who deletes a reply erases it for colleagues who have not fetched it](deleted-reply-lost-to-colleagues.md)
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
-- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 
 ## Fixed
 
@@ -61,8 +73,10 @@ Written by `scripts/journal-index`.
 - [A stranger could make a relay drop, delay or ignore what it had accepted](accepted-cells-dropped.md)
 - [An ack of mail that another router had shown was answered, and erased nothing](ack-at-other-router-is-ignored.md)
 - [An ack erased a repeat whose original had not been pinned](ack-erases-an-unpinned-repeat.md)
+- [The ack of a message that had expired or been taken back left its resend to be shown](ack-of-a-gone-copy-leaves-its-resend.md)
 - [One peer could fill the heap with records of ACKs](ack-records-fill-the-heap.md)
 - [After a restart a resend took the place of a message that had been shown, and outlived its ack](ack-spares-a-shown-message.md)
+- [An ack under a reader's label was ignored if only another router had shown the message](ack-under-readers-label-is-ignored.md)
 - [The key of an acknowledged message was forgotten while its letter had others left](acked-key-forgotten-after-restart.md)
 - [Mail that was acknowledged at another router was shown from the cache](acked-mail-shown-from-cache.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
@@ -79,11 +93,13 @@ Written by `scripts/journal-index`.
 - [A `.b32.i2p` name was not found while its owner was online](alias-denied.md)
 - [A cleaned animation kept what had been erased from it](animation-keeps-erased-pixels.md)
 - [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
+- [An answer on a stream that the peer had closed timed out, minutes after any fault](answer-on-a-closed-stream-times-out.md)
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Every user of the machine could use SOCKS and SAM](any-user-could-use-the-proxy.md)
 - [The audit blamed a router for the time in which it was frozen](audit-counts-frozen-time.md)
 - [The author of a reply did not keep its files, and was told that the hosts had them](author-lacks-own-files.md)
 - [`tip send` under `timeout` in a script stopped without a word](background-send-stops-unasked.md)
+- [A drop's large backlog is read at only about 60 messages a second](backlog-is-read-slowly.md)
 - [Peer backups could be aimed at an address that the attacker had left](backup-amplification.md)
 - [A killed backup left a copy of the desk in its folder](backup-copy-left.md)
 - [A backup that was made after damage to the desk's keys could not open later tips](backup-lacks-replaced-keys.md)
@@ -94,6 +110,9 @@ Written by `scripts/journal-index`.
 - [A bad sector in one attachment blocked every backup](bad-sector-blocks-backups.md)
 - [A bad sector in a partial download kept its files from ever arriving](bad-sector-stops-a-download.md)
 - [On Linux, a router took its line for nearly four times as wide](batches-reorder-trains.md)
+- [A large file filled a small drop, and never ended](big-file-jams-a-small-drop.md)
+- [A name under a stroke, or in unseen shapes and cells, left without a question](blacked-out-name-goes-unasked.md)
+- [A formula with a link and an empty result held its workbook back](blank-link-formula-is-refused.md)
 - [Two applications that both pipelined deadlocked](blocked-acks.md)
 - [A long bridge file lost its proxy without a word](bridge-file-cut-short.md)
 - [One address could hold all of a bridge's sessions](bridge-quota-escaped-by-moving.md)
@@ -116,6 +135,7 @@ Written by `scripts/journal-index`.
 - [Contact cards saw every restart, and an outage showed a router to most relays](cards-and-new-guards-see-restarts.md)
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
+- [The chat said that the hosts keep a file whose first parts it had erased there](chat-says-hosts-keep-an-erased-file.md)
 - [The chat gave words to people for whom they were not meant](chat-sends-to-the-wrong-people.md)
 - [Two texts changed places in a history](chat-texts-change-places.md)
 - [The checker dated a pause from before the router had stopped](checker-dates-a-pause-early.md)
@@ -128,17 +148,21 @@ Written by `scripts/journal-index`.
 - [Cleaning changed a document's words, and dropped pages](cleaning-changes-content.md)
 - [Cleaning a PDF made a name in white letters readable](cleaning-shows-white-letters.md)
 - [When the whole network's time goes back, an address is lost for a minute](clocks-go-back.md)
+- [Routers from one image counted as one, so a repeated ack erased the other's answer](cloned-routers-share-their-labels.md)
 - [A waiting frame kept its closed tunnel and link in memory](closed-hops-in-memory.md)
 - [A closed destination could build tunnels for ever](closed-pool-builds.md)
 - [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
 - [Turning the optimising compiler on could hand the JVM a dead reference](compiler-gets-a-dead-reference.md)
 - [The console showed four times the line](console-overstates-the-line.md)
 - [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
+- [After a restore, a discarded message was called received](copied-history-gives-false-receipt.md)
+- [Text behind a picture leaves without a question](covered-text-is-not-found.md)
 - [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
 - [Four small faults of the daemon](daemon-small-things.md)
 - [A host with one damaged bit said that it had caught up, and the good copy was then removed](damaged-host-caught-up.md)
 - [A damaged id makes a host erase a letter that is intact](damaged-id-erases-sound-mail.md)
 - [A flipped bit in a mailbox's index made `ack` erase another message, or keep its own](damaged-index-erases-mailbox-mail.md)
+- [A damaged index keeps a mailbox with one copy offline until it is salvaged](damaged-index-stops-a-mailbox.md)
 - [A damaged mailbox came back at a restart, and confirmed mail that it could not show](damaged-mailbox-comes-back.md)
 - [A mailbox's damaged key could be neither imported over nor deleted](damaged-mailbox-key-is-stuck.md)
 - [One flipped bit in SQLite's own structures locked a desk, or hid intact letters](damaged-page-locks-desk.md)
@@ -156,6 +180,7 @@ Written by `scripts/journal-index`.
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
 - [A dead slot that owed only receipts kept a sender from the live one](dead-slot-blocks-the-live-one.md)
+- [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
 - [Deleting a mailbox at one router left its drop shut at another](delete-at-old-router-shuts-drop.md)
 - [A deleted clause kept its number](deleted-clause-shifts-numbers.md)
 - [A deleted footnote arrived in a cleaned document](deleted-footnote-arrives.md)
@@ -176,6 +201,7 @@ Written by `scripts/journal-index`.
 - [`serve` could connect to itself while its service was down](dial-connects-to-itself.md)
 - [One tunnel's dials took a router's whole thread](dials-take-the-thread.md)
 - [A mailbox took different keys for one, and confirmed mail that it did not store](different-keys-taken-for-one.md)
+- [The documents contradicted each other](documents-contradict-each-other.md)
 - [Sending again, as the program advised, doubled a tip](doubled-tip.md)
 - [Mail could be left to a host that may have been removed](doubted-host-takes-over.md)
 - [After a downgrade the hosts erased their roster, and a tip was sealed to a removed journalist alone](downgrade-erases-roster.md)
@@ -240,12 +266,14 @@ Written by `scripts/journal-index`.
 - [A file was split between two machines, and whole on neither](file-is-lost-between-two-machines.md)
 - [A file's name froze the chat](file-name-freezes-the-chat.md)
 - [A file never left a slow line, and held up every later text](file-never-leaves-a-slow-line.md)
+- [Acks that were carried out are answered with an error if a later step fails](finished-acks-are-called-failed.md)
 - [A crowd of clients that started with a new network filled its few guards, and kept them](first-clients-fill-their-guards.md)
 - [A first message was delivered twice if the receiver's time went back and the sender's did not](first-message-twice.md)
 - [Some of a router's destinations got eight tunnels, and others none](first-tunnels-lost-priority.md)
 - [Some earlier fixes had no test](fixes-without-tests.md)
 - [`--client` turned client-only mode off](flag-given-twice.md)
 - [A flood made a hidden address draw more middle hops](flood-draws-middle-hops.md)
+- [A flood makes the hosts erase an unfetched tip that is past its date](flood-ends-a-tips-grace.md)
 - [A flood from many addresses could end streams that pause](flood-ends-paused-streams.md)
 - [A flood of new streams failed other people's first messages](flood-of-new-streams.md)
 - [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
@@ -294,6 +322,7 @@ Written by `scripts/journal-index`.
 - [A full host never caught up, and one that could not erase froze its warnings](host-upkeep.md)
 - [A newsroom's host was a relay and a floodfill, so sources dialled it](host-was-a-floodfill.md)
 - [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
+- [Hosts that were started together stalled together, every day](hosts-check-at-the-same-time.md)
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
 - [A huge file in place of a key, a roster or a configuration exhausted the memory](huge-file-exhausts-memory.md)
@@ -311,6 +340,7 @@ Written by `scripts/journal-index`.
 - [A kept reply was dropped in silence](kept-reply-dropped.md)
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
 - [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
+- [`keys delete` promised to keep mail, and lost what hosts had](keys-delete-loses-hosted-mail.md)
 - [`keys delete` zeroed linked copies of the key](keys-delete-zeroes-links.md)
 - [An empty mailbox refused all mail, because old keys filled its quota](keys-fill-the-mailbox.md)
 - [One sender's keys could shut out everybody's keyed messages for eight days](keys-shut-out-keyed-mail.md)
@@ -322,6 +352,7 @@ Written by `scripts/journal-index`.
 - [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
 - [Under a lasting overload, messages timed out and were not refused](lasting-overload.md)
+- [A late ack at one router erased the next answer of another router's reader](late-ack-erases-twins-next-answer.md)
 - [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
 - [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
 - [A mailbox showed a message that it had stored too late, if the undo failed](late-batch-outlives-an-error.md)
@@ -329,6 +360,7 @@ Written by `scripts/journal-index`.
 - [Three liars that answered last kept the time in doubt](late-liars-renew-the-doubt.md)
 - [A line that came up just after a start showed the router to many relays](late-line-shows-a-start.md)
 - [One contact card could still put a floodfill into a source's table](late-marks.md)
+- [A reader that acknowledged late or in batches had its stream fail](late-or-batched-acks-fail.md)
 - [A removal that is published late can hide a loss on a host that a spare folder added](late-published-removal-hides-a-loss.md)
 - [A thread that was starred after the question was erased](late-star.md)
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
@@ -336,6 +368,8 @@ Written by `scripts/journal-index`.
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [Someone who had left a group went on getting its messages](leaver-stays-in-the-group.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
+- [A desk dated a break wrongly, after a liar had delayed its warning](liar-delays-a-warning.md)
+- [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
@@ -396,12 +430,15 @@ Written by `scripts/journal-index`.
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
+- [A message to a slot failed with `timeout` before it was sent](old-doubt-fails-a-message-unsent.md)
 - [An old export, imported under another name, let a revoked reader back in](old-export-readmits-a-revoked-reader.md)
 - [A backup of the folder could not oust a seized host](old-folder-keeps-seized-host.md)
+- [An old copy of the operator's folder replaced a host without copying from it](old-folder-leaves-holder-uncopied.md)
 - [The old program ran an upgraded host as an empty one](old-host-accepts-converted-store.md)
 - [An old spare folder that shortens the retention could hide mail early](old-spare-shortens-retention.md)
 - [An old copy of a newsroom's folder could not oust a seized host](old-stick-keeps-seized-newsroom-host.md)
 - [An old copy of a newsroom's folder gave a removed host its seat back](old-stick-reseats-removed-host.md)
+- [An older copy of a mail file brought the hosts mail that was read before the first move](older-copy-brings-read-mail.md)
 - [Newsroom files of an older version were called damaged](older-files-called-damaged.md)
 - [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
@@ -412,6 +449,7 @@ Written by `scripts/journal-index`.
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
+- [Three more ways in which an address that was online was `not_found`](online-address-is-not-found.md)
 - [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
 - [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)
 - [A host that began alone was believed with an empty disk](only-host-with-empty-disk.md)
@@ -428,6 +466,7 @@ Written by `scripts/journal-index`.
 - [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
 - [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
 - [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
+- [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)
 - [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)
 - [A paste that chose a recipient in its second line went to the last choice](paste-goes-to-the-last-choice.md)
 - [Input as people paste and save it was refused, without the cause](pasted-input-refused.md)
@@ -472,6 +511,7 @@ Written by `scripts/journal-index`.
 - [A move that the hosts refused left the mailbox offline](refused-move-strands-mailbox.md)
 - [A refused `open` left a mailbox that kept a working one offline](refused-open-leaves-a-mailbox.md)
 - [At hosts with no room for a pin, a message and its resend still erased each other](refused-pin-loses-a-message.md)
+- [A refused pin, and then an ack at another run, erased both copies of a message](refused-pin-then-ack-elsewhere.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
 - [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
 - [A page wiped typed text by reloading itself after a pause of its program](reload-wipes-typed-text.md)
@@ -484,6 +524,7 @@ Written by `scripts/journal-index`.
 - [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
 - [After a renewal, earlier programs said that someone may be posing as the newsroom](renewal-taken-for-forgery.md)
 - [A desk could not always tell a repeated tip from one that was meant twice](repeat-cannot-be-told.md)
+- [An ack that is sent again after a restart can erase another router's stream with the same label](repeated-ack-erases-twins-mail.md)
 - [A repeated click erased a second reply](repeated-click-erases-a-second-reply.md)
 - [With a full quota, an old list of members that came again removed a member for good](repeated-list-removes-a-member.md)
 - [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
@@ -504,11 +545,14 @@ Written by `scripts/journal-index`.
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
 - [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
 - [A desk that came back while a host was down let the hosts erase a colleague's unread tip](returning-desk-releases-colleagues-tip.md)
+- [A revoked reader kept three ways into a private site](revocation-leaves-ways-in.md)
+- [Under a revoked token, a keyed backlog could not be acknowledged](revoked-backlog-cannot-be-emptied.md)
 - [A revoked token's drop could not be acknowledged to its end](revoked-drop-cannot-be-acked.md)
 - [A revoked token's drop could not be emptied](revoked-drop-cannot-be-emptied.md)
 - [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
 - [Salvage kept nothing of an earlier release's mail file](salvage-empties-old-mailbox.md)
+- [A host that found damage after a crash kept a batch that may have been late](salvage-keeps-a-late-batch.md)
 - [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
 - [An old mail file with a damaged schema was taken for a later version's](salvage-refuses-damaged-schema.md)
 - [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](salvaged-file-never-copied.md)
@@ -521,11 +565,13 @@ Written by `scripts/journal-index`.
 - [A SAM datagram session with an IPv6 host stopped the router](sam-ipv6-host.md)
 - [A SAM client that was run again destroyed what its last run had written](sam-session-cuts-its-predecessor.md)
 - [A mailbox stayed offline if its backup had the size of the damaged file](same-size-backup-stays-offline.md)
+- [In a saved transcript, a source's text can pose as a colleague's reply](saved-text-poses-as-a-reply.md)
 - [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
 - [A screenshot on a PDF's page lost its detail](screenshot-in-pdf-is-blurred.md)
 - [A second browser or profile made an upload fail](second-browser-fails-upload.md)
 - [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
 - [A second founding hid the loss of every disk](second-founding-hides-a-loss.md)
+- [After a move was taken back, the next one renamed a reader's stream](second-move-renames-a-label.md)
 - [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [A second tab made an upload fail](second-tab-fails-upload.md)
 - [A third host that was seized before its first start could take its seat](seized-added-host-takes-its-seat.md)
@@ -539,6 +585,7 @@ Written by `scripts/journal-index`.
 - [Two letters that linked to the same files made them unreadable](shared-files.md)
 - [Filling addresses with streams showed which shared a router](shared-memory-links-destinations.md)
 - [An attacker in a router's own /16 could spend its shares at a relay](shared-subnet.md)
+- [A cleaned workbook showed other values than its original](sheet-is-computed-again.md)
 - [With a short list, a source dialled a card that had a second role](short-card-list.md)
 - [Questions for short ids could keep a router on a wide line hashing](short-ids-cost-the-answerer.md)
 - [On a congested network, a router reset visits through SOCKS and SAM](shorter-frame-resets-visit.md)
@@ -575,6 +622,7 @@ Written by `scripts/journal-index`.
 - [A host that a spare folder had added hid the loss of confirmed tips](spares-host-hides-a-loss.md)
 - [A sound database could be reported as damaged](sqlite-error-is-not-damage.md)
 - [Whoever knew a `.b32.i2p` name could keep its application from starting](squatted-alias.md)
+- [A router showed a failed message that another had long since found absent](stale-closing-admits-a-failed-message.md)
 - [Beside "Sent", the page showed a count that lacked that tip](stale-count-beside-receipt.md)
 - [After a stall, a source could call although a far end had seen it start](stall-hides-a-far-end.md)
 - [A recipient that took nothing jammed a tunnel for all others](stalled-recipient-jams-tunnel.md)
@@ -594,6 +642,7 @@ Written by `scripts/journal-index`.
 - [A stranger could take the name of a chat's group](stranger-takes-a-groups-name.md)
 - [Floodfills told any stranger the address of each router that started](strangers-as-diallers.md)
 - [A full quota for strangers hid a member's removal, and a block lifted the quota](strangers-quota-and-groups.md)
+- [Strangers could take all of a mail host's watches](strangers-take-all-watches.md)
 - [A message timed out although three later ones got through](stream-misses-last-route.md)
 - [Streams that began during an outage of the floodfills time out, while newer ones pass](streams-wait-while-newer-pass.md)
 - [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
@@ -625,6 +674,7 @@ Written by `scripts/journal-index`.
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)
 - [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
 - [`desk read` overwrote the only copy of a source's earlier messages](transcript-overwritten.md)
+- [Transfers leave a slow line idle, and at 128 kbit/s a chat's file hardly moves](transfers-leave-a-slow-line-idle.md)
 - [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
 - [Two routers each erased the other's copy of a message](twins-erase-each-others-copy.md)
 - [An ack erased another router's stream with the same label](twins-labels-collide.md)
@@ -632,6 +682,7 @@ Written by `scripts/journal-index`.
 - [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
 - [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
+- [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
 - [Two stories fail the newsroom's search](two-stories-fail-the-search.md)
 - [A send that was never accepted was answered with `timeout`](unaccepted-send-timed-out.md)
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
@@ -644,6 +695,7 @@ Written by `scripts/journal-index`.
 - [More words that no page shows left without a question](unseen-words-go-unasked.md)
 - [A message that had never left "may or may not have arrived"](unsent-message-may-have-arrived.md)
 - [A key that was never started ousted a healthy host](unused-replacement-key.md)
+- [A member who had left and come back was dropped by the upgrade](upgrade-drops-a-returned-member.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
 - [A variable that a formula spelt in other capitals was dropped](variable-in-other-case-is-dropped.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)
@@ -668,6 +720,7 @@ Written by `scripts/journal-index`.
 - [An Error on a worker's thread left its caller waiting for good](worker-error-loses-the-callback.md)
 - [A clock that said 1970 let a host with an empty disk count at once](wrong-clock-ends-recovery.md)
 - [Setting a wrong clock ended a mailbox's warning that it had been restored](wrong-clock-ends-restore-warning.md)
+- [A name whose key was lost took any keys, and then refused its own](wrong-import-locks-out-the-right-keys.md)
 - [A host that was started once with another newsroom's key erased all its mail](wrong-key-erases-host.md)
 - [One flipped bit in a desk's index could leave it unable to store anything](wrong-length-blocks-salvage.md)
 - [Wrong verdicts on NAT after a wipe, and an invented guard](wrong-nat-verdicts.md)

@@ -1,6 +1,6 @@
 # Strangers could take all of a mail host's watches
 
-    Findings: K49
+    Findings: K49, only its watches
     Status: fixed
     Test: WatchersTest
     Found by: a model reading the documents and the journal, at bac96f4a

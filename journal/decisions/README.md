@@ -131,5 +131,6 @@ Written by `scripts/journal-index`.
 - [Finding out what the uplink carries](uplink-capacity.md)
 - [When a popular destination dies](vanished-destinations.md)
 - [How a server tells its visitors apart](visitors-of-a-site.md)
+- [What an ack names](what-an-ack-names.md)
 - [Who holds a seat](who-holds-a-seat.md)
 - [Writing to one host](writing-to-one-host.md)

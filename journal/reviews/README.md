@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The audit's plans, changes and runs](audit-runs.md)
+- [Existing tests, models and rules that changed since 9300dcf1](changed-tests-after-9300dcf1.md)
 - [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
 - [Tests changed for a busy address](changed-tests-busy-address.md)
@@ -47,6 +48,7 @@ Written by `scripts/journal-index`.
 - [A third attempt to stop or silence a router](floods-third-attempt.md)
 - [Every guide, followed by a newcomer](guides-followed.md)
 - [Internal reviews of the protocol and the newsroom](internal-reviews.md)
+- [Where the documents promise less than the brief](less-than-the-brief.md)
 - [The newsroom's first checker, and its runs](newsroom-rounds.md)
 - [A second reading of the harness, and of four disputed rows](one-harness-second-reading.md)
 - [From four checkers to one harness](one-harness.md)
@@ -65,3 +67,4 @@ Written by `scripts/journal-index`.
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
 - [Upgrades from the releases, by hand and by test](upgrades-by-hand.md)
+- [Promises that were weakened, and tests that were loosened, between 179b17f6 and bac96f4a](weakened-promises.md)

@@ -24,3 +24,18 @@ Each was seen once or only read, and none has been followed up unless a bug's en
 | keys | `keys import` takes any keys for a mailbox whose key file is lost, and then refuses the right ones |
 | newsrooms | A migrated group of five opens before its former hosts are drained. `renew` does not extend `foundsUntil`. `desk read` on a full disk blames the wrong folder. `desk delete` on a removed desk leaves files on the hosts |
 | relays | A clock that goes back over a month's start, and returns, resets the monthly cap |
+
+## Later leads
+
+From models testing 9300dcf1 to f3d29085, by reading unless a row says otherwise. Of the earlier ones, the answers on a peer's stream, the slots' early timeouts and `keys import` are now mended.
+Heap dumps, disks and logs of 20 relays held none of nine addresses, of which the same search found seven in a sender's heap.
+
+| area | lead |
+| --- | --- |
+| hosted mail | `confirmWhole` takes two refusals for "nothing written", though a paused third host may store the parcel. A record of pins can outlive an older copy's key. Used labels are not charged to the keys' quota. With one host full and another slow, keyed mail is shown unpinned |
+| labels | Machines that are cloned with the same name, id and path count as one router, so a repeated ack can erase unseen mail. A renamed data directory counts as another, and refuses a reused label's ack: that was shown twice |
+| hosts | Copies ignore `MailPolicy.KEPT_FREE_BYTES`. `replace 2 --seized`, `replace 2` and `--cancel` should lift the guard against two new hosts. Seed 6100142 of the newsroom's search broke `REASON` before its judge changed, and was not traced |
+| chat | An unfinished file earlier in the same stream still blocks the ack that should make room in the drop |
+| files | A picture in the unseen branch of Word's IF would appear. A name in an .ods that refers to another file became #NAME? in the copy |
+| SAM | Datagrams to one peer, by its name and its full destination in turn, came out of order once |
+| keys | `keys list` stops at the first damaged key |
