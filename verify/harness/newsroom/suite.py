@@ -119,7 +119,7 @@ SUITE = Suite(
     [
         ("only", "", "only these stories, with commas between; of: " + " ".join(STORIES)),
         ("nemesis", "kill,pause,partition,full,errors,quota,wipe,rollback,replace", "also: blackout, none"),
-        ("released", "", "the whole path of a built 179b17f6's launcher, for the plan upgrade"),
+        ("released", "", "the whole path of a built 179b17f6's or bac96f4a's launcher, for the plan upgrade"),
         ("sources", 4, "in a load"),
         ("seconds", 180, "of faults, in a load or in rounds"),
         ("overlap", 0, "how many hosts may be failing at once in a load, 1 or 2 (default: all but one)"),

@@ -1,4 +1,4 @@
-"""A newsroom that 179b17f6 made is upgraded by the changelog's steps."""
+"""A newsroom that 179b17f6 or bac96f4a made is upgraded by the changelog's steps."""
 
 from asyncio import gather, sleep
 
@@ -25,6 +25,7 @@ async def a_released_newsroom_is_upgraded(room: Room) -> None:
     await room.desk("backup", "Ada", backup := room.dir / "backup", json=False)
     letters = [answered, reply, *await gather(*(room.sent(who, file_of(700_000)) for who in "st"))]
 
+    is_on_the_store = any(args.out.rglob("store.db"))
     change_programs()
     for router in *relays, two:
         router.restart()
@@ -32,7 +33,7 @@ async def a_released_newsroom_is_upgraded(room: Room) -> None:
         one.restart()
         await sleep(rng.uniform(0.4, 2.5))
     one.restart()
-    await room.sign("migrate")
+    await room.sign("renew" if is_on_the_store else "migrate")
     await sleep(15)
     published = await cli("admin", "newsroom", "publish", room.stick / "roster", *joining())
     room.claim("T62", not published.code and await room.settled(), "the steps open it again", published)
