@@ -12,8 +12,9 @@ Each plan has now run to its end once, on four cores that builds and searches sh
 | drops `expiry`, which is new: 33 days pass, with a full drop and a resend | just before e4260422, 58001 | kept |
 | drops `two` | e4260422, 58002 | kept, with 11,246 confirmed |
 | drops `five` | e4260422, 58002 | **R83 broken**, with 24,569 confirmed. 42 of 2,765 streams failed, where 27 may, and hosts once took too long to serve again |
+| drops `five`, on ten cores of its own | d1dd1ba4, 58003 | kept, with 22,244 confirmed |
 | router `full-hosts`, which also fills a token and a drop | e4260422, 58002 | **R64 broken**: the full drop showed 7 messages, of which 6 had receipts |
 
-`five` ran while its cores were overloaded. The cause was not traced, and it has not been run on idle ones, so [the added writes](../decisions/what-an-ack-names.md) are not ruled out.
+`five` broke while its cores were overloaded. The cause was not traced, so [the added writes](../decisions/what-an-ack-names.md) are not ruled out.
 
 In `full-hosts` the seventh had failed as `unknown` with `peer_full`. The socket's page says that such a message may still be read, so the plan seems to ask more than is promised. It has not been changed.

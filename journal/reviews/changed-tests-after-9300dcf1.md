@@ -1,10 +1,10 @@
 # Existing tests, models and rules that changed since 9300dcf1
 
-Read up to d1dd1ba4, from the diffs, by a reader who wrote none of them. The tests were not run for this. Tests that were only added are left out.
+Read up to 74be81d3, from the diffs, by a reader who wrote none of them. The tests were not run for this. Tests that were only added are left out.
 
 | test | change | verdict |
 | --- | --- | --- |
-| `LoadTest.aFullWindowRefusesAndThenSaysWhenThereIsRoom` | A new stream must accept 512 messages, where it was 4,096. A new test asks for 4,096 after quick receipts | **Looser.** The old number was also what let a reader acknowledge late or in large batches, and no test asks for that now. On real processes a reader that acknowledges each 1,000th message now fails with `timeout`, where bac96f4a delivered all |
+| `LoadTest.aFullWindowRefusesAndThenSaysWhenThereIsRoom` | 35bc9aed lowered a new stream's 4,096 messages to 512. That was looser, and failed readers who acknowledge late or in batches. 60e5aff2 put it back | As strict again. `SteadyReaderTest`, which came with that change, is now expected to fail, and its bug is open |
 | The newsroom's `Judge`, on a warning of loss | Beside a hostile host, a full check counts only if it warned. A desk with no full check is now judged from the founding | **Looser** beside a liar, stricter otherwise. Rightly changed: the warning no longer dates the break, and its entry says so |
 | `MailModel`, "lost" | An old ack may erase a later stream with its label: at the router that used it again, or anywhere if the first use is forgotten | **Looser** as a rule, for the open bug `old-ack-names-a-reused-label`. The old stories never sent such an ack, so no case that was judged is let off |
 | `MailModel`, the rest | The exception for a passed-over copy is gone. New rules "not under its label" and "refused". Mail is owed only until its receipt's date | Stricter. The date is right, now that stories last weeks |
@@ -33,5 +33,8 @@ Read up to d1dd1ba4, from the diffs, by a reader who wrote none of them. The tes
 | `TerminalTextTest`, `MailboxesTest`, `SimulatedChat`, `ChatTarget`, `FakeDrops`, `Owner`, `Sender`, `World`, `SimDisk` | Follow moved code and new arguments | As strict |
 | `AllowedUsersIT`, `local_users.py` | A stranger's datagram with a long ID must be dropped too | Stricter |
 | `GroupFolderTest`, `InvitedReadersTest`, `WatchersTest` | Shared helpers and a new argument | As strict |
-
-The first row no longer applies: [that change was taken back](../bugs/late-or-batched-acks-fail.md), and the test is as it was.
+| `UnfetchedMailTest.withoutRoomTheOldest…`, and `OverdueTipTest.junkThatWasSealedToNobody…` | The administrator must release overdue tips before full hosts erase them | Rightly changed: T56 now promises more. The cost is that junk no longer goes by itself |
+| `UnfetchedMailTest.aFloodDoesNotEndItsGrace` and `aDeletedTipDoesNotPassForIt…` | No longer expected to fail | Stricter |
+| `MailHostsIT`, `LossWarningTest` | More assertions: on an old folder's `status`, and on what a source is told | Stricter |
+| The newsroom's search | A new rule, `GRACE` | Stricter |
+| Harness, the plan `upgrade` | Renews where there is nothing to migrate, so that it can start from bac96f4a | As strict |

@@ -2,9 +2,12 @@ package org.hollowmere.lab.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import org.hollowmere.lab.faults.Log;
+import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -19,10 +22,21 @@ class NewsroomSearchTest {
             assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
             checked.addAll(log.counts().keySet());
         }
+        Log unfetched = StoryRun.run(tipThatNobodyFetches());
+        assertThat(unfetched.findings()).isEmpty();
+        checked.addAll(unfetched.counts().keySet());
         // Few stories say that something was not sent, or give a reason that can be checked.
         assertThat(EnumSet.complementOf(EnumSet.of(Rule.NOT_SENT, Rule.REASON)))
                 .map(Rule::name)
                 .isSubsetOf(checked);
+    }
+
+    /** Drawn stories hardly ever leave one until its date. */
+    private static Story tipThatNobodyFetches() {
+        List<Step> steps = List.of(
+                new Step.Tip(0, 0, 1, 0), new Step.WaitForPeople(), new Step.Skip(33 * 24), new Step.Wait(3_600_000));
+        return new Story(
+                Seeds.of(1), 3, 2, 1, 30, new SimNetwork.Line(Duration.ofMillis(200), 50_000), List.of(), steps);
     }
 
     @Test
