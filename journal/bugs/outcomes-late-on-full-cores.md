@@ -29,7 +29,7 @@ Router 22762 had a fiftieth of a core. It ran timers every second, but answered 
 
 **Now the turn really ends.** The rest of the batch is copied, and read after the sockets and tasks have been served (`applicationsAreServedInTheMiddleOfASlowBatchAndNoPacketIsLost`).
 
-**Every part of a turn is now bounded,** and not only reading. Sockets, tasks and timers leave their work to the next turn. Outcomes' deadlines and their flushes are `Timers.urgent`, which goes first and is never left.
+**e51c8f90 bounded every part of a turn,** and not only reading. Sockets, tasks and timers leave their work to the next turn. Outcomes' deadlines and their flushes are `Timers.urgent`, which goes first and is never left.
 `OutcomeDeadline` is the one owner of the deadline for streams and drops. While turns keep being over a second late it allows new messages up to 12 s less. It cannot shorten an accepted one, whose receiver has been told the deadline.
 The clock is still read once a turn. Reading it again before the timers would show them a pause before the packets that waited through it.
 
@@ -46,3 +46,6 @@ Four other runs starved their own driver too, and cannot be judged: they counted
 **What is left is the collector.** Two more runs of the new code, with about a tenth throughout, logged safepoints. They had 35 and 50 late outcomes, the slowest at 66.0 s. All that were listed came within 3 s of the end of one safepoint of 10.5 to 11.5 s in their router, its only one of over 1.5 s.
 That is about 70 ms of CPU, and presumably a collection. No order of work helps while the thread is stopped, and the lag beforehand gave too little warning. A smaller young generation, or a margin that follows the thread's share of a core, has not been tried.
 No test shows this, since it needs real starvation.
+
+**That cure was taken back.** It showed no gain in lateness, and more messages timed out. With it, `LastingOverloadTest` [also failed](starved-routers-accept-and-time-out.md). Streams and drops again have a deadline each.
+Whoever brings it back must give `PlantedFaultsTest` a new target for its late outcome.

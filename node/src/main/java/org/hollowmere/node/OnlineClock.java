@@ -3,7 +3,6 @@ package org.hollowmere.node;
 import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.time.Timer;
@@ -32,8 +31,8 @@ final class OnlineClock implements Reactor {
     }
 
     /** Runs the timers that are due, and returns the next one's deadline on the loop's clock. */
-    long run(BooleanSupplier outOfTime) {
-        long due = timers.run(outOfTime);
+    long run() {
+        long due = timers.run();
         return due == Timers.NEVER || !sleep.isOnline() ? Timers.NEVER : loop.now() + due - now();
     }
 
@@ -45,11 +44,6 @@ final class OnlineClock implements Reactor {
     @Override
     public Timer timer(Runnable action) {
         return timers.timer(() -> runner.accept(action));
-    }
-
-    @Override
-    public Timer urgentTimer(Runnable action) {
-        return timers.urgent().timer(() -> runner.accept(action));
     }
 
     @Override

@@ -11,11 +11,6 @@ public interface Reactor {
 
     Timer timer(Runnable action);
 
-    /** For the deadline of an answer to an application. It runs before other timers, however late the turn is. */
-    default Timer urgentTimer(Runnable action) {
-        return timer(action);
-    }
-
     Timer after(long delayMillis, Runnable action);
 
     SelectionKey register(SelectableChannel channel, int interest, RouterLoop.Handler handler) throws IOException;

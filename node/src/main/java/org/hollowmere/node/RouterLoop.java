@@ -13,7 +13,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,10 +31,6 @@ import org.slf4j.LoggerFactory;
  * {@link #submit}, {@link #stop} and {@link #stopped}; everything else is for this thread, or for the one that sets it
  * up before {@link #start}.
  *
- * <p>A turn is bounded in time, for promise 1. Each of its parts (sockets, tasks, the router's timers, its own) leaves the
- * rest of its work to the next turn once it has had its time, and always does one piece. Only {@linkplain Timers#urgent
- * urgent} work is never left.
- *
  * <p>Any unchecked exception on this thread ends the loop at once (fail-stop). The core and the daemon call each other,
  * so there is no telling whose state it left half-updated. Nothing more is sent, and so nothing half-done is
  * acknowledged.
@@ -49,9 +44,6 @@ public final class RouterLoop implements Executor, Reactor {
 
     /** A starved router can need ten seconds for one batch, and promise 1 leaves its timers only eight. */
     static final long MAX_READING_MILLIS = 1_000;
-
-    /** Reading leaves most of its work to the router's timers, so those get as long. Each other part gets this fraction. */
-    private static final int MINOR_PARTS = 4;
 
     /** Serves a channel that is ready. An {@link IOException} closes the channel. */
     @FunctionalInterface
@@ -73,7 +65,6 @@ public final class RouterLoop implements Executor, Reactor {
     private final Consumer<SelectionKey> serve = this::serve;
     private final Transport.DeferredSink receiveDeferred = this::receiveDeferred;
     private final PacketSink onPacket = this::onPacket;
-    private final BooleanSupplier isPartOver = this::isPartOver;
     private final Transport transport;
     private final Harness harness;
     private final long maxReadingMillis;
@@ -84,8 +75,6 @@ public final class RouterLoop implements Executor, Reactor {
     private volatile boolean running = true;
     private long wallClock;
     private long turnBeganAt;
-    private long partBeganAt;
-    private long partMillis;
     private boolean packetsLeft;
     private boolean deferredLeft;
     private boolean inTurn;
@@ -184,11 +173,6 @@ public final class RouterLoop implements Executor, Reactor {
     }
 
     @Override
-    public Timer urgentTimer(Runnable action) {
-        return timers.urgent().timer(() -> work(action));
-    }
-
-    @Override
     public Timer after(long delayMillis, Runnable action) {
         Timer timer = timer(action);
         timer.after(delayMillis);
@@ -198,11 +182,6 @@ public final class RouterLoop implements Executor, Reactor {
     /** Runs {@code action} after the router has emitted its events and before the thread sleeps. Used for flushes. */
     public void defer(Runnable action) {
         timers.defer(() -> work(action));
-    }
-
-    /** The same for a flush that may hold outcomes. It is done in this turn, however late that is. */
-    public void deferUrgently(Runnable action) {
-        timers.urgent().defer(() -> work(action));
     }
 
     /** Makes the channel non-blocking, and serves it on this thread until it is closed. */
@@ -242,30 +221,17 @@ public final class RouterLoop implements Executor, Reactor {
 
     private long turn(long due) throws IOException {
         long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
+        inTurn = false;
         if (wait > 0) selector.select(serve, wait);
         else selector.selectNow(serve);
         beginTurn();
         readWhatWasLeft();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
-        runTasks();
-        return endTurn();
-    }
-
-    private void runTasks() {
-        beginPart(maxReadingMillis / MINOR_PARTS);
-        for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++) {
+        for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
-            if (isPartOver()) return;
-        }
-    }
-
-    private void beginPart(long millis) {
-        partBeganAt = Deadline.monotonicClock();
-        partMillis = millis;
-    }
-
-    private boolean isPartOver() {
-        return Deadline.monotonicClock() - partBeganAt >= partMillis;
+        long next = finishTurn();
+        transport.flush();
+        return next;
     }
 
     private void beginTurn() {
@@ -292,27 +258,17 @@ public final class RouterLoop implements Executor, Reactor {
     }
 
     /** The router's events queue work here, and that work calls the router, so alternate until both are idle. */
-    private long endTurn() {
-        long began = Deadline.monotonicClock();
-        for (long left = maxReadingMillis; ; ) {
-            beginPart(left);
-            long routerDue = router.finishTurn(isPartOver);
+    private long finishTurn() {
+        while (true) {
+            long routerDue = router.finishTurn();
             workedSinceFinish = false;
-            beginPart(maxReadingMillis / MINOR_PARTS);
-            // In this order, since the loop's own timers hold the flushes.
-            long ownDue = Math.min(whileOnline.run(isPartOver), timers.run(isPartOver));
-            left = maxReadingMillis - (Deadline.monotonicClock() - began);
-            if (!workedSinceFinish || left <= 0) {
-                transport.flush();
-                inTurn = false;
-                return Math.min(Math.min(routerDue, ownDue), workedSinceFinish ? now() : Timers.NEVER);
-            }
+            long ownDue = Math.min(timers.run(), whileOnline.run());
+            if (!workedSinceFinish) return Math.min(routerDue, ownDue);
             router.advance(now(), wallClock);
         }
     }
 
     private void serve(SelectionKey key) {
-        if (inTurn && Deadline.monotonicClock() - turnBeganAt >= maxReadingMillis) endTurn();
         beginTurn();
         try {
             if (key.isValid()) ((Handler) key.attachment()).onReady(key);

@@ -132,43 +132,6 @@ class RouterLoopTest {
         }
     }
 
-    /** Each piece of work outlasts a turn, and the deadline falls during the first. The next turn must report it. */
-    @ParameterizedTest
-    @EnumSource(names = {"TASK", "TIMER", "DEFERRED", "LOCAL_SOCKET"})
-    void aDeadlineDoesNotWaitForABacklogOfOtherWork(Site site) throws Exception {
-        UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        RouterLoop loop = newLoop(socket, socket.address(), 0, (_, _, _) -> {});
-        var done = new AtomicInteger();
-        var doneBeforeFlush = new CompletableFuture<Integer>();
-        var deadline = loop.urgentTimer(() -> loop.deferUrgently(() -> doneBeforeFlush.complete(done.get())));
-        Runnable work = () -> {
-            long due = Deadline.monotonicClock() + 1;
-            if (done.incrementAndGet() == 1) deadline.at(due);
-            while (Deadline.monotonicClock() < due) Thread.onSpinWait();
-        };
-        for (int i = 0; i < 20; i++) {
-            switch (site) {
-                case TASK -> loop.execute(work);
-                case TIMER -> loop.after(0, work);
-                case DEFERRED -> loop.defer(work);
-                default -> {
-                    Pipe local = Pipe.open();
-                    local.sink().close();
-                    loop.register(local.source(), SelectionKey.OP_READ, key -> {
-                        key.interestOps(0);
-                        work.run();
-                    });
-                }
-            }
-        }
-        loop.start();
-        try {
-            assertThat(doneBeforeFlush.get()).isBetween(1, 2);
-        } finally {
-            loop.stop();
-        }
-    }
-
     private static int readBeforeATimer(int backlog, Duration firstPacketTakes, long maxReadingMillis)
             throws Exception {
         UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

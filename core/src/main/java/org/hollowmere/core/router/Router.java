@@ -2,7 +2,6 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Deferrable;
@@ -47,12 +46,7 @@ public interface Router {
     void receive(Endpoint from, byte[] packet, int length);
 
     /** Runs due timers, sends what is queued, and returns the time by which the next turn must start. */
-    default long finishTurn() {
-        return finishTurn(() -> false);
-    }
-
-    /** The same, but once {@code outOfTime} says so it only reports the outcomes that are due, and leaves the rest. */
-    long finishTurn(BooleanSupplier outOfTime);
+    long finishTurn();
 
     /** Refuses with NO_CAPACITY past the operator's ceiling on tunnels, or on addresses. */
     Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused;

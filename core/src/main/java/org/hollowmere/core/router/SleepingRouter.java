@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
@@ -79,11 +78,11 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     @Override
-    public long finishTurn(BooleanSupplier outOfTime) {
+    public long finishTurn() {
         while (true) {
             timers.run();
 
-            long routerDue = calls.isAsleep() ? Timers.NEVER : router.finishTurn(outOfTime);
+            long routerDue = calls.isAsleep() ? Timers.NEVER : router.finishTurn();
             if (calls.isConnecting() && router.awaited() == null) calls.onConnected();
             else if (timers.nextDeadline() > timers.now()) return Math.min(routerDue, timers.nextDeadline());
         }

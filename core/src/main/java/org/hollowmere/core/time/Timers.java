@@ -2,8 +2,6 @@ package org.hollowmere.core.time;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One router's monotonic clock, which its driver advances, and its timers, in a binary heap. It also holds the work
@@ -20,10 +18,6 @@ public final class Timers {
     private long[] deadlines = new long[16];
     private int size;
     private long now;
-    private @Nullable Timers urgent;
-
-    /** Deferred work that a turn had no time for. It goes before timers in the next, or those could starve it. */
-    private int leftOver;
 
     public Timers(long now) {
         this.now = now;
@@ -49,18 +43,8 @@ public final class Timers {
         deferred.add(work);
     }
 
-    /**
-     * Timers and deferred work that go before all others, and that no turn leaves undone. They are for the deadlines of
-     * what an application is waiting to be told, and for telling it.
-     */
-    public Timers urgent() {
-        if (urgent == null) urgent = new Timers(now);
-        return urgent;
-    }
-
     public void advance(long time) {
         now = Math.max(now, time);
-        if (urgent != null) urgent.advance(time);
     }
 
     /**
@@ -70,38 +54,24 @@ public final class Timers {
      *     one that spins cannot.
      */
     public long run() {
-        return run(() -> false);
-    }
-
-    /** The same, but asks after each ordinary action whether to leave the others for the next turn, which is then due now. */
-    public long run(BooleanSupplier outOfTime) {
-        boolean ending = false;
         for (long left = MAX_ACTIONS_PER_TURN + 16L * (size + deferred.size()); left > 0; left--) {
-            if (urgent != null) urgent.run();
-            if (ending) return nextDeadline();
-            boolean catchingUp = leftOver > 0;
-            if (catchingUp) {
-                leftOver--;
-                deferred.remove().run();
-            } else if (size > 0 && deadlines[0] - heap[0].slack <= now) {
+            if (size > 0 && deadlines[0] - heap[0].slack <= now) {
                 Timer due = heap[0];
                 remove(due);
                 due.action.run();
             } else if (!deferred.isEmpty()) {
                 deferred.remove().run();
             } else {
-                return nextDeadline();
+                return size > 0 ? deadlines[0] : NEVER;
             }
-            ending = outOfTime.getAsBoolean();
-            if (ending && !catchingUp) leftOver = deferred.size();
         }
         throw new IllegalStateException("a turn does not end");
     }
 
     /** When {@link #run} next has something to do. */
     public long nextDeadline() {
-        long next = !deferred.isEmpty() ? now : size > 0 ? deadlines[0] : NEVER;
-        return urgent == null ? next : Math.min(next, urgent.nextDeadline());
+        if (!deferred.isEmpty()) return now;
+        return size > 0 ? deadlines[0] : NEVER;
     }
 
     long deadline(Timer timer) {

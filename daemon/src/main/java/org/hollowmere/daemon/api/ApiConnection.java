@@ -93,7 +93,7 @@ final class ApiConnection implements LongLines.Connection {
     private void scheduleIo() {
         if (ioScheduled) return;
         ioScheduled = true;
-        loop.deferUrgently(this::flushAndRead);
+        loop.defer(this::flushAndRead);
     }
 
     private void flushAndRead() {

@@ -34,7 +34,7 @@ final class LabelledStream {
         this.stream = stream;
         this.loop = loop;
         this.budget = budget;
-        timeout = loop.urgentTimer(() -> giveUp(Reason.NO_CAPACITY));
+        timeout = loop.timer(() -> giveUp(Reason.NO_CAPACITY));
     }
 
     Object label() {

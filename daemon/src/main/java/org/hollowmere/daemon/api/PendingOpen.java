@@ -18,8 +18,7 @@ final class PendingOpen {
     PendingOpen(ApiReply reply, Reactor loop, Supplier<Rejection> whyLate, Runnable onFailed) {
         this.reply = reply;
         this.onFailed = onFailed;
-        timeout = loop.urgentTimer(() -> fail(whyLate.get()));
-        timeout.after(TIMEOUT_MILLIS);
+        timeout = loop.after(TIMEOUT_MILLIS, () -> fail(whyLate.get()));
         reply.outputQueue().pauseEvents();
     }
 

@@ -26,7 +26,7 @@ final class Pings {
     }
 
     void start(Stream stream, ApiReply reply, long askedAt) {
-        Timer timeout = loop.urgentTimer(() -> giveUp(stream));
+        Timer timeout = loop.timer(() -> giveUp(stream));
         timeout.at(askedAt + TIMEOUT_MILLIS);
         byStream.put(stream, new Ping(reply, loop.now(), timeout));
         onRoom(stream);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.AckResult;
@@ -21,7 +20,7 @@ final class AckQueue {
     private static final int MAX_WAITING = 65_536;
 
     /** Each request must be answered within 55 s. */
-    private static final long LONGEST_WAIT_MILLIS = OutcomeDeadline.FAIL_AFTER_MILLIS;
+    private static final long LONGEST_WAIT_MILLIS = 52_000;
 
     /** Told what has become of an ack. With a failure the result is {@link AckResult#NOTHING}. */
     @FunctionalInterface
@@ -32,7 +31,7 @@ final class AckQueue {
     private record Waiter(String stream, long seq, Listener listener) {}
 
     private final class Batch {
-        final Timer overdue = reactor.urgentTimer(() -> answer(new StorageFailure(
+        final Timer overdue = reactor.timer(() -> answer(new StorageFailure(
                 Kind.LATE, "The acknowledgement has not been stored yet.", "It may still be. Send it again.")));
         final Map<String, Long> acks = new LinkedHashMap<>();
         final List<Waiter> receipts = new ArrayList<>();

@@ -34,7 +34,6 @@ import org.hollowmere.core.stream.wire.Cloves.End;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
 import org.hollowmere.core.stream.wire.Renewal;
-import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Lane;
@@ -78,7 +77,6 @@ final class StreamConnection
     private final LookupPacer lookups;
 
     private final Timer timer;
-    private final Timer outcomeTimer;
     private final OpenStreams.Entry entry;
     private final long began;
     private Admission.Account admission;
@@ -127,7 +125,6 @@ final class StreamConnection
         this.lookups = new LookupPacer(env, context.resolver(), context.scheduler());
         this.admission = openAccount(peer, accepted);
         this.timer = env.timers().timer(this::advance);
-        this.outcomeTimer = env.timers().urgent().timer(this::failIfOverdue);
         this.began = env.now();
         this.boundAt = began;
         StreamPlaces places = accepted ? context.streamTable().acceptedPlaces : context.streamTable().connectedPlaces;
@@ -237,7 +234,6 @@ final class StreamConnection
         admission.onAccepted(message.data().length);
         place.onUsed();
         long seq = sendBuffer.add(message);
-        outcomeTimer.noLaterThan(sendBuffer.failsAt());
         if (streamSender != null && place.isShortOfRoom()) reserveGrowth(streamSender);
         countBacklog();
         return seq;
@@ -305,7 +301,6 @@ final class StreamConnection
         if (ended) return;
         countBacklog();
         timer.noLaterThan(nextTimeout());
-        outcomeTimer.noLaterThan(sendBuffer.failsAt());
         // Sending makes room too, and the first acknowledgement is a round trip away.
         if (bufferWasFull && sendBuffer.hasRoom()) {
             bufferWasFull = false;
@@ -541,7 +536,6 @@ final class StreamConnection
                         ? last.receipts()
                         : cloves.ack() != null ? cloves.ack().receipts() : 0);
         long after = sendBuffer.delivered();
-        if (after > before) awaitOldestOutcome();
         if (after > before && last != null) deliveredAs = last.kind();
         else if (after > before && cloves.ack() != null)
             deliveredAs = cloves.ack().kind();
@@ -658,22 +652,12 @@ final class StreamConnection
         rearm();
     }
 
-    private void failIfOverdue() {
-        if (env.now() >= sendBuffer.failsAt()) abort(whyGivingUp());
-        else awaitOldestOutcome();
-    }
-
-    private void awaitOldestOutcome() {
-        if (sendBuffer.isEmpty()) outcomeTimer.cancel();
-        else outcomeTimer.at(sendBuffer.failsAt());
-    }
-
     /** Gives the application each whole message in order, unless its sender may already have reported it failed. */
     private void handOver() {
         try {
             for (MessageFrame frame;
                     !ended && env.time().isSynchronised() && (frame = receiveBuffer.next()) != null; ) {
-                long left = Math.min(frame.deadline() - env.time().latest(), OutcomeDeadline.FAIL_AFTER_MILLIS);
+                long left = Math.min(frame.deadline() - env.time().latest(), MessageFrame.FAIL_AFTER_MILLIS);
                 if (left <= 0) {
                     abort(Reason.TIMEOUT);
                     return;
@@ -726,7 +710,6 @@ final class StreamConnection
     private void end(Reason reason, long neverHandedOver, boolean tellPeer) {
         if (ended) return;
         ended = true;
-        outcomeTimer.cancel();
         if (race != null) race.stop();
         race = null;
         List<SendBuffer.Failure> failures = sendBuffer.failAll(neverHandedOver);
@@ -757,7 +740,7 @@ final class StreamConnection
         if (lingers || endRepeats == 0) linger();
         else forget();
         if (!knownToListener) return;
-        env.timers().urgent().defer(() -> {
+        env.timers().defer(() -> {
             for (SendBuffer.Failure failure : failures) {
                 context.listener().onFailed(this, failure.seq(), failure.outcome(), reason);
             }

@@ -11,8 +11,8 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.wire.Fragment;
+import org.hollowmere.core.stream.wire.MessageFrame;
 import org.hollowmere.core.time.ExpiringMap;
-import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.RateClass;
@@ -174,7 +174,7 @@ public final class Admission {
         }
 
         private boolean fitsOwnTunnels(int forPeer, int beyondATurn) {
-            long deadline = timers.now() + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
+            long deadline = timers.now() + MessageFrame.HAND_OVER_WITHIN_MILLIS;
             // Its turns may be far apart, whatever the rate of all.
             if (part.queued() > 0 && deadline - part.deadline() > AHEAD_MILLIS / 2) return false;
             double rate = scheduler.bytesPerSecond(Lane.CONVERSATIONS);
@@ -202,7 +202,7 @@ public final class Admission {
         }
 
         private @Nullable Bottleneck obstacleToTransfer(int messageBytes) {
-            long deadline = timers.now() + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
+            long deadline = timers.now() + MessageFrame.HAND_OVER_WITHIN_MILLIS;
             double toPeer = scheduler.bytesPerSecondTo(peer);
             if (!fits(unsent, toPeer, AHEAD_MILLIS)
                     || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;

@@ -17,7 +17,7 @@ import org.hollowmere.core.stream.memory.TransferDetector;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
-import org.hollowmere.core.time.OutcomeDeadline;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,7 @@ public final class SendBuffer {
         Message message;
 
         final long acceptedAt;
-        final OutcomeDeadline deadline;
+        final long jumpedBefore;
         final int size;
 
         @Nullable
@@ -73,11 +73,11 @@ public final class SendBuffer {
         boolean settled;
         boolean borrowed;
 
-        Entry(long seq, Message message, long acceptedAt, OutcomeDeadline deadline) {
+        Entry(long seq, Message message, long acceptedAt, long jumpedBefore) {
             this.seq = seq;
             this.message = message;
             this.acceptedAt = acceptedAt;
-            this.deadline = deadline;
+            this.jumpedBefore = jumpedBefore;
             this.size = MessageFrame.sizeOf(message);
         }
 
@@ -219,7 +219,9 @@ public final class SendBuffer {
     }
 
     public long add(Message message) {
-        var entry = new Entry(nextSeq++, message, env.now(), new OutcomeDeadline(env.time(), env.now()));
+        var entry = new Entry(nextSeq++, message, env.now(), env.time().jumpedForwardMillis());
+        // Set the deadline now if possible, since the monotonic clock stops while the machine is suspended.
+        if (env.time().isSynchronised()) frame(entry);
         if (isEmpty()) holding.keepUntil(env.now() + credit.firstMillis);
         waiting.add(entry);
         unsent.add(entry);
@@ -247,9 +249,32 @@ public final class SendBuffer {
         return isEmpty() ? env.now() : waiting.element().acceptedAt;
     }
 
-    /** When the oldest message fails. */
+    /**
+     * When the oldest message fails. The monotonic clock does not count a suspend, but the network time does. Without
+     * that, jumps of the wall clock count, once peers have had a moment to show that they were only steps.
+     */
     public long failsAt() {
-        return isEmpty() ? Timers.NEVER : waiting.element().deadline.failsAt(env.now());
+        Entry oldest = waiting.peek();
+        if (oldest == null) return Timers.NEVER;
+        NetworkTime time = env.time();
+        long countingSuspends = time.isSynchronised()
+                ? env.now()
+                        + deadline(oldest)
+                        - time.earliest()
+                        + MessageFrame.FAIL_AFTER_MILLIS
+                        - MessageFrame.HAND_OVER_WITHIN_MILLIS
+                : Math.max(env.now() + MessageFrame.FAIL_AFTER_MILLIS - greatestAge(oldest), time.suspendPresumedAt());
+        return Math.min(oldest.acceptedAt + MessageFrame.FAIL_AFTER_MILLIS, countingSuspends);
+    }
+
+    /** In network time, which must be synchronised. */
+    private long deadline(Entry entry) {
+        if (entry.frame != null) return entry.frame.deadline();
+        return env.time().earliest() - greatestAge(entry) + MessageFrame.HAND_OVER_WITHIN_MILLIS;
+    }
+
+    private long greatestAge(Entry entry) {
+        return env.now() - entry.acceptedAt + env.time().jumpedForwardMillis() - entry.jumpedBefore;
     }
 
     /** Whether its messages have waited a while, with no fragment arriving. */
@@ -284,7 +309,7 @@ public final class SendBuffer {
 
     /** When the message of its next fragment can no longer be handed over. */
     public long nextDeadline() {
-        return (hasFragment() ? nextEntry().acceptedAt : env.now()) + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
+        return (hasFragment() ? nextEntry().acceptedAt : env.now()) + MessageFrame.HAND_OVER_WITHIN_MILLIS;
     }
 
     /** Takes the next fragments, lost ones first, as far as they fit in {@code room} bytes. */
@@ -325,7 +350,7 @@ public final class SendBuffer {
         arrivedBytes.add(length, env.now());
         bytesAcknowledged += length;
         arrivedAt = env.now();
-        if (bytes > 0) holding.earn(OutcomeDeadline.HAND_OVER_WITHIN_MILLIS * length / bytes, credit.maxMillis);
+        if (bytes > 0) holding.earn(MessageFrame.HAND_OVER_WITHIN_MILLIS * length / bytes, credit.maxMillis);
     }
 
     public long bytesAcknowledged() {
@@ -380,7 +405,7 @@ public final class SendBuffer {
 
     private MessageFrame frame(Entry entry) {
         if (entry.frame == null) {
-            entry.frame = new MessageFrame(entry.deadline.handOverBy(env.now()), Objects.requireNonNull(entry.message));
+            entry.frame = new MessageFrame(deadline(entry), Objects.requireNonNull(entry.message));
         }
         return entry.frame;
     }
