@@ -16,7 +16,20 @@ With only those reads and writes excused (`-DSPLITS`), it holds among five, in 3
 3. **A host that was no donor** (`-DGOSSIP -DSPARES=1`). Host A is cut off and replaced by A'. Both others go back to disks from before that, and catch up from A. A confirms a record with one of them.
    When A' meets them, it matches the other at once, and lacks the record until its copier has fetched it. Nothing is lost, but a read in those seconds is short.
 
-**The third has a cure that was not built.** Let two answers match only if one of the two hosts has caught up from the other's run, and let a host that finds neither peer so related begin a new run.
-That needs a field in every response, so hosts could not be upgraded one at a time. Doing it within the host, by answering as one that is catching up once both peers have restarted, would close a healthy group whenever one of those dies before it has been copied from.
+**The third is cured**, with a twin in place of a replacement too. It was the only one that takes a single spare machine. A' began before the old disks' break, and they hear of it only after they have caught up.
+No run that had them as donors is like that. So they *doubt* it: their responses do not name it, and it matches neither. A' sees that both doubt it, and begins a new run, which copies from both.
+`-DGOSSIP -DSPARES=1` now holds, in 23,324,658 states with hash compaction, and fails with `-DNO_DOUBT`. `aHostThatTwoOldDisksForgotMakesNoReadUntilAllHaveCaughtUp` tells the story on the code, and failed before.
+
+| option that lost | why |
+| --- | --- |
+| Two answers match only if one host has caught up from the other's run | It needs no clock, but a field in every response, which no released source or host could read |
+| Answer as catching up once both peers have restarted | It closes a healthy group whenever one of those dies before it has been copied from |
+| Move the break when such a run is heard of | A goes on confirming with the host that has not heard, and those records are later again |
+| The doubter begins a new run at once, or the doubted host on one peer's word | A liar could then end an honest host's run, and keep it from catching up |
+
+It costs nothing unless a run is older than a break. A host whose clock is behind that far waits for one call from each donor. Clocks that put A' after the break bring the old behaviour back,
+as does an A' that has caught up but has yet to mark its disk when it is asked.
+
+**The first two stay open.** Each needs two seats with two machines, so that two pairs serve with no machine in common. Each pair gets exactly the packets of a healthy group whose third host is down, which must confirm.
 
 A superseded host that is a former is copied from once it is reached. An older twin is not, so what it alone has is lost with it.

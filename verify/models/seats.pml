@@ -16,7 +16,7 @@
  *   Such a disk counts until its host has caught up, which a replaced host never does. A machine that restarts after its key
  *   was started on another has an old disk.
  * - Even then a host tells the reader that unbroken_since has moved, unless the group has split: the writer or the reader
- *   has heard from a machine that goes on serving, unaware of its successor or twin. That takes five machines, or -DGOSSIP.
+ *   has heard from a machine that goes on serving, unaware of its successor or twin. That takes five machines.
  *   So the usual search allows no such exception, and follows double faults among four. -DSPLITS follows all.
  * - From every state with no double fault and at most one empty or new disk, the seats all serve again without a person.
  *
@@ -37,8 +37,9 @@
  */
 
 /*
- * Larger searches are run by hand. -DGOSSIP lets views spread at any time. -DTWO_HOSTS begins with the third seat vacant,
- * and replaces nobody until it is filled. -DTWO_HOSTS=2 does not wait for that, and fails: one disk is the only witness.
+ * Larger searches are run by hand. -DGOSSIP lets views spread at any time. With -DSPARES=1 that holds, and fails with -DNO_DOUBT.
+ * -DTWO_HOSTS begins with the third seat vacant, and replaces nobody until it is filled. -DTWO_HOSTS=2 does not wait for that,
+ * and fails: one disk is the only witness.
  * -DANY_VIEW lets a donor's reply count although the two views differ. With three starts that fails only with -DONE_ROUND.
  */
 #ifndef STARTS
@@ -86,6 +87,24 @@ bool lastRound[MACHINES], caughtUp[MACHINES], unsure[MACHINES], broken[MACHINES]
 byte replyFrom[MACHINES] = NONE, replyView[3 * MACHINES];
 bool replyHas[MACHINES], replyCounts[MACHINES], replyServes[MACHINES], replyBroken[MACHINES];
 
+/*
+ * A host's last break, as the number of starts before it, and a mask of the seats whose runs it doubts: it heard of them only
+ * after it had caught up, though they began before that break. Only -DGOSSIP tells a host that serves of such a run.
+ */
+#ifdef GOSSIP
+byte breakAt[MACHINES], replyBreakAt[MACHINES], doubted[MACHINES];
+#define NAMED(m, s) (doubted[m] & (1 << (s)) -> 255 : VIEW(m, s))
+#define WITH_GOSSIP(statement) statement
+#else
+#define NAMED(m, s) VIEW(m, s)
+#define WITH_GOSSIP(statement) skip
+#endif
+#ifdef NO_DOUBT
+#define DOUBTS(m, s, r) false
+#else
+#define DOUBTS(m, s, r) (caughtUp[m] && (s) != seat[m] && ((r) & 7) <= breakAt[m])
+#endif
+
 /* The client: first a writer, and then a reader. It holds the first of two responses. An answer with the record is right. */
 bool confirmed;
 byte first = NONE, firstView[3], committing = NONE;
@@ -101,12 +120,14 @@ hidden byte i, j, k, n, a, b, latest[3];
 inline forget(m) {
     replyFrom[m] = NONE;
     REPLY(m, 0) = 0; REPLY(m, 1) = 0; REPLY(m, 2) = 0;
-    replyHas[m] = false; replyCounts[m] = false; replyServes[m] = false; replyBroken[m] = false
+    replyHas[m] = false; replyCounts[m] = false; replyServes[m] = false; replyBroken[m] = false;
+    WITH_GOSSIP(replyBreakAt[m] = 0)
 }
 
 inline learn(m, s, r) {
     if
-    :: r > VIEW(m, s) -> VIEW(m, s) = r; lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false
+    :: r > VIEW(m, s) -> VIEW(m, s) = r; lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false;
+        WITH_GOSSIP(doubted[m] = doubted[m] & ~(1 << s) | DOUBTS(m, s, r) << s; breakAt[m] = caughtUp[m] * breakAt[m])
     :: else
     fi
 }
@@ -144,6 +165,7 @@ inline start(m, key) {
 #endif
     learn(m, seat[m], own[m]);
     lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false; broken[m] = false;
+    WITH_GOSSIP(breakAt[m] = 0; doubted[m] = 0);
     forget(m);
 #ifdef TRUST_DISK
     caughtUp[m] = donor[m];
@@ -170,6 +192,9 @@ inline ask(m, d) {
     replyHas[m] = has[d];
     replyServes[m] = SERVES(d);
     replyBroken[m] = broken[d];
+    /* The donor has seen that this run has yet to serve. */
+    WITH_GOSSIP(doubted[d] = doubted[d] & ~((VIEW(d, seat[m]) == own[m]) << seat[m]));
+    WITH_GOSSIP(replyBreakAt[m] = breakAt[d]);
 #if defined(EMPTY_DONOR)
     replyCounts[m] = !OUSTED(d)
 #elif defined(SERVING_DONOR)
@@ -177,6 +202,7 @@ inline ask(m, d) {
 #else
     replyCounts[m] = donor[d] && !OUSTED(d)
 #endif
+    WITH_GOSSIP(replyCounts[m] = replyCounts[m] && !doubted[d])
 }
 
 #ifdef ANY_VIEW
@@ -202,13 +228,14 @@ inline copy(m) {
     :: replyCounts[m] && AGREES(m) ->
         heard[m] = heard[m] | (1 << replyFrom[m]);
         served[m] = served[m] & ~(1 << replyFrom[m]) | (replyServes[m] && !lastRound[m]) << replyFrom[m];
-        unsure[m] = unsure[m] || !replyServes[m] || replyBroken[m]
+        unsure[m] = unsure[m] || !replyServes[m] || replyBroken[m];
+        WITH_GOSSIP(breakAt[m] = (replyServes[m] -> (replyBreakAt[m] > breakAt[m] -> replyBreakAt[m] : breakAt[m]) : starts))
     :: else
     fi;
     forget(m);
 #ifndef ONE_ROUND
     if
-    :: ENOUGH(m) && !lastRound[m] -> lastRound[m] = true; heard[m] = 0; unsure[m] = false
+    :: ENOUGH(m) && !lastRound[m] -> lastRound[m] = true; heard[m] = 0; unsure[m] = false; WITH_GOSSIP(breakAt[m] = 0)
     :: else
     fi;
 #endif
@@ -223,7 +250,7 @@ inline copy(m) {
     fi
 }
 
-#define MATCHES(m) (firstView[first] == VIEW(m, first) && firstView[seat[m]] == own[m])
+#define MATCHES(m) (firstView[first] == NAMED(m, first) && firstView[seat[m]] == own[m])
 #ifdef ANY_RECEIPTS
 #define RECEIPTS_MATCH(m) true
 #else
@@ -248,7 +275,7 @@ inline copy(m) {
 
 inline hold(m) {
     first = seat[m];
-    firstView[0] = VIEW(m, 0); firstView[1] = VIEW(m, 1); firstView[2] = VIEW(m, 2)
+    firstView[0] = NAMED(m, 0); firstView[1] = NAMED(m, 1); firstView[2] = NAMED(m, 2)
 }
 
 inline drop() {

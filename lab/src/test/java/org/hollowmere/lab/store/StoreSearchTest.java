@@ -11,6 +11,8 @@ import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.faults.Search;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's fault search. docs/lab.md says how to run many seeds, or to see one. */
@@ -78,6 +80,58 @@ class StoreSearchTest {
     @ExpectedToFail("journal/bugs/split-group-gives-no-warning.md")
     void aReaderOfTwoMachinesThatHaveNotHeardOfTheirTwinsIsWarned() throws Exception {
         assertThat(StoryRun.run(1, SPLIT, false).findings()).isEmpty();
+    }
+
+    /** Two old disks forget a replacement or a twin, and open beside the first host. Its successor has served all the while. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aHostThatTwoOldDisksForgotMakesNoReadUntilAllHaveCaughtUp(boolean isTwin, boolean thirdRestarts)
+            throws Exception {
+        Step.Wait settle = new Step.Wait(120_000);
+        List<Step> steps = List.of(
+                new Step.CutHost(0, ~0),
+                isTwin ? new Step.Twin(0, false) : new Step.Replace(0, false, false),
+                settle,
+                new Step.CutHost(3, ~0),
+                new Step.Stop(1, Step.Disk.OLD),
+                new Step.Stop(2, Step.Disk.OLD),
+                new Step.CutHost(0, 0),
+                new Step.Start(1),
+                new Step.Start(2),
+                settle,
+                new Step.CutHost(2, 0b11),
+                new Step.CutClient(0, 0b1100),
+                new Step.Write(0, 1),
+                settle,
+                new Step.CutHost(3, 0b11),
+                settle,
+                thirdRestarts ? new Step.Stop(1, Step.Disk.INTACT) : settle);
+        Log log = StoryRun.run(1, steps, false);
+        assertThat(log.lines()).anyMatch(line -> line.endsWith("has written [0]: CONFIRMED"));
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.counts())
+                .containsKey("reads that ended ALL")
+                .doesNotContainKey("losses that the operator had to accept");
+    }
+
+    @Test
+    void aHostWhoseClockIsBehindTheLastBreakCatchesUp() throws Exception {
+        Step.Wait settle = new Step.Wait(60_000);
+        List<Step> steps = List.of(
+                new Step.Stop(1, Step.Disk.INTACT),
+                new Step.Stop(2, Step.Disk.INTACT),
+                new Step.Heal(),
+                settle,
+                new Step.WrongClock(0, true, -5),
+                new Step.Stop(0, Step.Disk.INTACT),
+                new Step.Start(0),
+                settle,
+                new Step.CutClient(0, 0b100),
+                new Step.Write(0, 1),
+                settle);
+        Log log = StoryRun.run(1, steps, false);
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.lines()).anyMatch(line -> line.endsWith("has written [0]: CONFIRMED"));
     }
 
     @Test

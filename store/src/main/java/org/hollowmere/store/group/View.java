@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -48,10 +49,14 @@ public record View(GroupId group, List<Run> runs) {
 
     /** With each run that the earlier view lacks as one that has yet to start, which matches no host's. */
     public View unchangedSince(View earlier) {
+        return withUnstarted(run -> !earlier.runs.contains(run));
+    }
+
+    public View withUnstarted(Predicate<Run> isHidden) {
         return new View(
                 group,
                 runs.stream()
-                        .map(run -> earlier.runs.contains(run) ? run : Run.awaited(run.seating()))
+                        .map(run -> isHidden.test(run) ? Run.awaited(run.seating()) : run)
                         .toList());
     }
 

@@ -58,7 +58,9 @@ final class Peer implements AutoCloseable {
         HostChannel.Answer answer = call.await(host.network().timeouts().response());
         standing = answer.standing();
         heardAt = Platform.current().nanoTime();
-        return answer.as(type);
+        T response = answer.as(type);
+        host.seat().onHeard(address, answer.standing());
+        return response;
     }
 
     Optional<Standing> standing() {

@@ -54,6 +54,7 @@ final class Seat {
     private boolean serving;
     private boolean isVouchedFor;
     private long unbrokenSince;
+    private Doubts doubts = new Doubts();
 
     /** The operator has said, during this run, that the group is new. No donor's word can then put a break before it. */
     private boolean isNew;
@@ -79,8 +80,20 @@ final class Seat {
     }
 
     synchronized void learn(View other) throws IOException {
+        View before = view();
         if (!views.learn(other)) return;
+        doubts.onLearnt(before, view(), unbrokenSince);
         round = new Round(view(), false);
+        onChange.run();
+    }
+
+    /** Another host has answered this one. That may end its run, as {@link Doubts} says. */
+    synchronized void onHeard(Address peer, Standing standing) {
+        Run run = run().orElse(null);
+        if (run == null) return;
+        doubts.onHeard(run, view(), peer, standing);
+        if (!serving || !doubts.needNewRun(run)) return;
+        stop();
         onChange.run();
     }
 
@@ -115,6 +128,7 @@ final class Seat {
         caughtUp = serving = isVouchedFor = isNew = false;
         unbrokenSince = 0;
         foundedIn = null;
+        doubts = new Doubts();
         round = new Round(view(), false);
     }
 
@@ -200,6 +214,6 @@ final class Seat {
         else if (serving) state = Standing.State.SERVING;
         else state = trust == Trust.EMPTY ? Standing.State.EMPTY : Standing.State.CATCHING_UP;
         boolean founding = serving ? view().equals(foundedIn) : trust == Trust.FOUNDING;
-        return new Standing(view(), state, unbrokenSince, founding, hasAllChunks, percentFull);
+        return new Standing(doubts.shown(view()), state, unbrokenSince, founding, hasAllChunks, percentFull);
     }
 }
