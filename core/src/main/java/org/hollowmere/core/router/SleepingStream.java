@@ -29,6 +29,7 @@ final class SleepingStream implements Stream {
     /** Until when the application may yet acknowledge that message. */
     private long ackDueBy = Long.MIN_VALUE;
 
+    private boolean promptReceipts;
     private boolean closing;
 
     SleepingStream(SleepingDestination destination, Address peer) {
@@ -100,6 +101,12 @@ final class SleepingStream implements Stream {
     }
 
     @Override
+    public void expectPromptReceipts() {
+        promptReceipts = true;
+        if (bound != null) bound.expectPromptReceipts();
+    }
+
+    @Override
     public Receipt deliveredAs() {
         return bound == null ? Receipt.ACKNOWLEDGED : bound.deliveredAs();
     }
@@ -162,6 +169,7 @@ final class SleepingStream implements Stream {
         if (bound != null) return bound;
         bound = destination.bind(this);
         if (invitation != null) bound.useOnly(invitation);
+        if (promptReceipts) bound.expectPromptReceipts();
         return bound;
     }
 }

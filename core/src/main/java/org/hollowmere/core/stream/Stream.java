@@ -75,6 +75,9 @@ public interface Stream {
      */
     default void setAwaitingReceipts(boolean awaiting) {}
 
+    /** Says that the peer acknowledges each message as it arrives. Room then does not depend on how fast its receipts have come. */
+    default void expectPromptReceipts() {}
+
     /** Accepts no more messages, and ends the stream in both directions once each accepted one has an outcome. */
     void close();
 

@@ -4,20 +4,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application that reads steadily, but more slowly than its peer writes. */
 @Tag("slow")
 class SteadyReaderTest {
     @Test
-    @ExpectedToFail("journal/bugs/steady-reader-fails-its-stream.md")
     void itsSenderIsHeldBackAndNothingFails() {
         assertNothingFails(20, 5_000);
         assertNothingFails(80, 5_000);
         assertNothingFails(500, 5);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1_000})
+    void alsoInAFirstBurstToAVerySlowOne(int millisForEach) {
+        assertNothingFails(millisForEach, 5_000);
+    }
+
+    @Test
+    void andWhenTheNetworkHoldsItsReceiptsUp() {
+        assertNothingFails(80, 5_000, 8_000);
+    }
+
     private static void assertNothingFails(int millisForEach, int offeredMeanwhile) {
+        assertNothingFails(millisForEach, offeredMeanwhile, 0);
+    }
+
+    private static void assertNothingFails(int millisForEach, int offeredMeanwhile, int outageMillis) {
         for (int seed = 0; seed < 10; seed++) {
             var world = new FakeNetwork(seed);
             FakeDestination alice = world.destination();
@@ -28,6 +43,7 @@ class SteadyReaderTest {
             Stream stream = alice.app().connect(bob.address);
             int read = 0;
             for (int millis = 0; millis < 130_000; millis += millisForEach) {
+                world.loss = millis >= 40_000 && millis < 40_000 + outageMillis ? 1 : 0;
                 int offered = millis < 70_000 ? offeredMeanwhile : 0;
                 alice.turn(() -> {
                     for (int i = 0; i < offered && stream.hasRoom(); i++)

@@ -141,6 +141,7 @@ final class Datagrams {
     }
 
     private void sendOn(Stream stream, Way way, Sent datagram) throws Refused {
+        stream.expectPromptReceipts();
         try {
             if (stream.send(datagram.message) == 0) unconfirmedSince.put(stream, reactor.now());
             way.unconfirmed.add(datagram);

@@ -26,6 +26,7 @@ class DatagramsTest {
 
     private final List<String> sentOn = new ArrayList<>();
     private final List<String> ended = new ArrayList<>();
+    private boolean hasWholeWindow;
     private long acknowledged;
     private int lastByteSent;
     private Stream ours = stream("ours");
@@ -44,6 +45,14 @@ class DatagramsTest {
         datagrams.send(PEER, HEADER, new byte[1]);
 
         assertThat(sentOn).containsExactly("ours", "ours", "theirs");
+    }
+
+    /** A datagram that finds no room is lost. */
+    @Test
+    void aFirstBurstHasTheWholeWindow() {
+        datagrams.send(PEER, HEADER, new byte[1]);
+
+        assertThat(hasWholeWindow).isTrue();
     }
 
     @Test
@@ -224,6 +233,7 @@ class DatagramsTest {
                         lastByteSent = data[data.length - 1];
                         yield Collections.frequency(sentOn, name) - 1L;
                     }
+                    case "expectPromptReceipts" -> hasWholeWindow |= sentOn.isEmpty();
                     case "bytesAcknowledged" -> acknowledged;
                     case "abort" -> {
                         reactor.after(0, () -> {

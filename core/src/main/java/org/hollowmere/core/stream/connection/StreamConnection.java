@@ -273,6 +273,11 @@ final class StreamConnection
     }
 
     @Override
+    public void expectPromptReceipts() {
+        sendBuffer.expectPromptReceipts();
+    }
+
+    @Override
     public Receipt deliveredAs() {
         return deliveredAs;
     }

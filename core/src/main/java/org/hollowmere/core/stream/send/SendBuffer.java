@@ -64,6 +64,7 @@ public final class SendBuffer {
         final long acceptedAt;
         final long jumpedBefore;
         final int size;
+        final int position;
 
         @Nullable
         MessageFrame frame;
@@ -73,7 +74,8 @@ public final class SendBuffer {
         boolean settled;
         boolean borrowed;
 
-        Entry(long seq, Message message, long acceptedAt, long jumpedBefore) {
+        Entry(long seq, Message message, int position, long acceptedAt, long jumpedBefore) {
+            this.position = position;
             this.seq = seq;
             this.message = message;
             this.acceptedAt = acceptedAt;
@@ -123,6 +125,7 @@ public final class SendBuffer {
     private ArrayDeque<Entry> unsent = new ArrayDeque<>(1);
     private PriorityQueue<Slice> lost = new PriorityQueue<>(1, OLDEST_FIRST);
     private final RateMeter arrivedBytes = new RateMeter(10_000);
+    private final ReceiptWindow window = new ReceiptWindow();
     private long nextSeq;
     private long bytesAcknowledged;
     private long arrivedAt = Long.MIN_VALUE;
@@ -182,7 +185,7 @@ public final class SendBuffer {
      */
     public boolean hasRoom() {
         return bytes < MemoryBudget.STREAM_BYTES + loanOffered
-                && waiting.size() < MemoryBudget.STREAM_MESSAGES
+                && waiting.size() < window.limit()
                 && (unsentBytes < MIN_BACKLOG || unsentBytes < arrivedBytes.recentTotal(env.now()));
     }
 
@@ -194,6 +197,10 @@ public final class SendBuffer {
 
     public int borrowedBytes() {
         return borrowedBytes;
+    }
+
+    public void expectPromptReceipts() {
+        window.keepOpen();
     }
 
     void onLoanOffered(int units) {
@@ -219,7 +226,8 @@ public final class SendBuffer {
     }
 
     public long add(Message message) {
-        var entry = new Entry(nextSeq++, message, env.now(), env.time().jumpedForwardMillis());
+        var entry = new Entry(
+                nextSeq++, message, waiting.size() + 1, env.now(), env.time().jumpedForwardMillis());
         // Set the deadline now if possible, since the monotonic clock stops while the machine is suspended.
         if (env.time().isSynchronised()) frame(entry);
         if (isEmpty()) holding.keepUntil(env.now() + credit.firstMillis);
@@ -367,8 +375,15 @@ public final class SendBuffer {
         while (!isEmpty()
                 && waiting.element().seq < receipts
                 && waiting.element().isAllSent()) {
-            settleOldest();
+            Entry entry = settleOldest();
+            window.onReceipt(entry.position, env.now() - entry.acceptedAt);
         }
+    }
+
+    /** Follows an ACK's receipts and arrivals. */
+    void afterAck() {
+        Entry oldest = waiting.peek();
+        if (oldest != null && oldest.arrivedBytes == oldest.size) window.onReceiptWithheld(env.now());
     }
 
     /** Fails everything. Messages from {@code neverHandedOver} on, and those not all sent, certainly did not arrive. */
