@@ -12,4 +12,4 @@
 
 **Tried on real processes,** with all ten peers of a relay stopped. The new words came after 20 s, and went again at 30 s: it had dialled its own address, as a floodfill does, and heard the answer. Packets from its own address no longer count.
 
-**What remains.** In the first 20 s the old words can still appear. `Links.heardAt` and `answeredAt` still count the router's own answers; whether that misleads their other users was not examined.
+**What remains.** In the first 20 s the old words can still appear. The router's own answers [misled others too](own-answers-hide-a-dead-line.md).

@@ -83,7 +83,7 @@ public final class Links {
         id = new RouterId(crypto.signer(identity.reveal()).publicKey());
         var memory = new FrameMemory(env.memory().bytes(MemoryPlan.Use.FRAMES));
         table = new LinkTable(
-                internet, random, env.memory().count(MemoryPlan.Use.LINKS, LinkTable.BYTES_PER_LINK), memory);
+                id, internet, random, env.memory().count(MemoryPlan.Use.LINKS, LinkTable.BYTES_PER_LINK), memory);
         var capacity = new CapacityEstimator(timers, internet, limitKbit, carrier);
         var delayedAcks = new DelayedAcks(timers);
         var uplink = new Uplink(timers, capacity, delayedAcks, network, carrier, counters);
@@ -233,20 +233,21 @@ public final class Links {
     public boolean receive(Endpoint from, byte[] packet, int length) {
         counters.packetsReceived++;
         counters.bytesReceived += length;
+        boolean looped = length >= Packets.COOKIE_PACKET_SIZE && table.isToItself(Packets.id(packet));
         boolean accepted;
         try {
             accepted = dispatch(from, packet, length);
         } catch (Malformed _) {
             accepted = false;
         }
-        if (accepted) heardAt = context.timers().now();
-        else counters.packetsRejected++;
+        if (!accepted) counters.packetsRejected++;
+        else if (!looped) heardAt = context.timers().now();
         table.shed(context.timers().now());
         context.uplink().releaseAcks();
         return accepted;
     }
 
-    /** When any link last accepted a packet. */
+    /** When any link last accepted a packet from another router. */
     public long heardAt() {
         return heardAt;
     }

@@ -147,6 +147,16 @@ class DeliveryTest {
     }
 
     @Test
+    void whichDoesNotShowThatItsLineWorks() {
+        a.connect(a).send(Node.frame(1, 4));
+        network.run(1_000);
+
+        assertThat(a.received).containsExactly(1);
+        assertThat(a.links.heardAt()).isEqualTo(Long.MIN_VALUE);
+        assertThat(a.links.answeredAt()).isEqualTo(Long.MIN_VALUE);
+    }
+
+    @Test
     void keysChangeEveryTwoMinutesWithoutLosingAFrame() {
         network.jitter = 30;
         network.loss = 0.02;

@@ -16,9 +16,13 @@ class SilenceTest {
         Stream.concat(network.floodfills.stream(), network.relays.stream())
                 .filter(other -> !other.equals(last))
                 .forEach(other -> network.evict(other.endpoint));
+        var packets = network.capture();
         network.run(90_000);
 
-        assertThat(last.router().heardAt()).as("it has heard itself").isGreaterThan(network.now() - 80_000);
+        assertThat(packets)
+                .as("it has heard itself")
+                .anyMatch(packet -> packet.to().equals(last.endpoint) && packet.sentAt() > network.now() - 80_000);
+        assertThat(last.router().heardAt()).isLessThan(network.now() - 89_000);
         assertThat(last.router().status().silentMillis()).isGreaterThan(89_000);
     }
 }

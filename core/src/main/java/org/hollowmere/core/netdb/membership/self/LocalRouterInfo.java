@@ -131,10 +131,6 @@ public final class LocalRouterInfo {
                 .toBytes();
     }
 
-    public boolean isAt(Endpoint endpoint) {
-        return endpoint.equals(address);
-    }
-
     /** A known address changes only when two peers in a row report the same new one. */
     public void onSeenAs(Endpoint seenAs) {
         if (listensOnItsAddress || offer.client()) return;
