@@ -23,4 +23,11 @@ Its other two cases, and `FullGatewaysTest.norWhenBacklogsWaitForRoom`, passed a
 | 2 s | 3 | 75% | 91% | 1 |
 
 A slight cut to 93% in place of 85% changed nothing. None passes every seed, and none was measured on the crowds that the rules are for, so none was kept. The limit was not changed.
-Next, judge the last two on `PopularAddressTest` and `FullGatewaysTest` over ten seeds, or scale both times by the usual gap between acknowledgements.
+
+**Tried next:** both rules took a sender for a lone one if it averaged an acknowledgement in 0.6, 1 or 2 s. With each, 15 of the 30 seeds still missed.
+
+**A trace showed why.** Once its streams are open, the sender of the worst seed gets about 96%. What it loses is the first 50 s, which go into opening them. At that rate the fixture's queue of 300 ms holds one datagram.
+A session init is a burst of several, so every try is told "busy" by an idle gateway, and the sender rests as it would in a crowd.
+
+A real gateway takes 40 datagrams within its reservation, and beyond that 700 ms of each source's. With 700 ms the same thirty seeds get 92 to 98%, and no message fails (`norOnThoseSeedsIfTheyQueueAsLongAsARealGateway`).
+So it probably does not occur with real gateways. It stays open until a second reader agrees.

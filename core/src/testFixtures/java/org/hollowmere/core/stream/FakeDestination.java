@@ -37,6 +37,7 @@ final class FakeDestination implements NetworkTime, Resolver {
 
     double uplinkDatagrams = 100_000;
     double gatewayDatagrams = 100_000;
+    long gatewayQueueMillis = FakeTunnels.QUEUE_MILLIS;
     /** How long the application takes to acknowledge; negative for never. */
     long ackMillis = 1;
 

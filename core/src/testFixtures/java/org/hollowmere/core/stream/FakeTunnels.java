@@ -29,7 +29,7 @@ final class FakeTunnels implements Tunnels {
     private static final long LIFE_MILLIS = 600_000;
     private static final long RETIRED_MILLIS = 30_000;
     private static final long BUILD_MILLIS = 1_000;
-    private static final long QUEUE_MILLIS = 300;
+    static final long QUEUE_MILLIS = 300;
 
     // As in OutboundTunnel.
     private static final int QUEUE_DATAGRAMS = 8;
@@ -212,7 +212,7 @@ final class FakeTunnels implements Tunnels {
         }
 
         private boolean carry(byte[] datagram) {
-            if (saysBusy || freeAt - world.now() > QUEUE_MILLIS) return false;
+            if (saysBusy || freeAt - world.now() > destination.gatewayQueueMillis) return false;
             freeAt = Math.max(freeAt, (double) world.now()) + 1000 / destination.gatewayDatagrams;
             long trip = (long) (freeAt - world.now()) + delay + world.random.nextInt(world.jitterMillis + 1);
             // A relay may replay an old datagram to the next incarnation, so a closed tunnel still delivers.
