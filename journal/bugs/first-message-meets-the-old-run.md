@@ -1,8 +1,8 @@
-# Among few relays, the first message to a restarted destination can fail though it is ready
+# Among few relays, the first message to a restarted destination could fail though it was ready
 
     Findings: K80
-    Status: open
-    Test: FewRelaysTest.andByTheFirstMessageAfterItIsReady (expected to fail)
+    Status: fixed
+    Test: FewRelaysTest.aRestartedDestinationIsReachedInTime
     Found by: a model reading the changed tests, at 0bc6f9fe
 
 **How it shows.** With four or five relays left, a destination restarts and publishes. A sender that never spoke to its old run gets `peer_restarted`. Its next message is delivered within the 45 s. The test asked for the first one until ee652a8f.
@@ -11,4 +11,9 @@
 
 No promise is broken, since promise 3 allows that record and the failure is explicit.
 
-**Not tried.** Sending no data before the peer has answered, as for slots, would cure it, at a round trip for every stream.
+**Fix.** A lookup asks two floodfills, and took the first record that came. With eight subnets of floodfills or fewer, and within a minute of a failure or of its own start, a first lookup now hears both and takes the newer.
+On six other seeds, the first message failed in 5 of 54 cases before, and in none after. The test asks for the first message again.
+
+**Limit.** If both replicas have the old record, the result is as before, and promise 3 allows that. Only sending no data before the peer has answered would rule it out, at a round trip for every stream.
+
+**Cost.** Such a lookup takes as long as the slower answer, or one timeout if that floodfill is dead.

@@ -25,17 +25,7 @@ class FewRelaysTest {
     @ParameterizedTest
     @CsvSource({"4, 0", "4, 1", "4, 2", "4, 3", "5, 0", "5, 1", "5, 2", "5, 3", "5, 4"})
     void aRestartedDestinationIsReachedInTime(int left, int restarted) throws Refused {
-        assertThat(failuresUntilReached(left, restarted)).isIn(List.of(), List.of(Reason.PEER_RESTARTED));
-    }
-
-    @Test
-    @ExpectedToFail("journal/bugs/first-message-meets-the-old-run.md")
-    void andByTheFirstMessageAfterItIsReady() throws Refused {
-        for (int left = 4; left <= 5; left++) {
-            for (int restarted = 0; restarted < left; restarted++)
-                assertThat(new FewRelaysTest().failuresUntilReached(left, restarted))
-                        .isEmpty();
-        }
+        assertThat(failuresUntilReached(left, restarted)).isEmpty();
     }
 
     private List<Reason> failuresUntilReached(int left, int restarted) throws Refused {
@@ -51,9 +41,6 @@ class FewRelaysTest {
         network.runUntil(receiver.destination()::isReady);
         sender.connect(receiver).send(new Message(new byte[100]));
         network.runUntil(() -> !sender.deliveredAt.isEmpty() || !sender.failures.isEmpty());
-        // A replica that is now the receiver's guard keeps the old lease set, and a message to that run is not sent
-        // again.
-        if (sender.deliveredAt.isEmpty()) sender.tell(receiver, new byte[100]);
 
         assertThat(network.now() - restartedAt).isLessThan(45_000);
         return sender.failureReasons;

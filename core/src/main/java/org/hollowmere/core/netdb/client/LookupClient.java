@@ -15,6 +15,7 @@ import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.DailyKeys;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.NetDbReply;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.wire.Malformed;
@@ -183,7 +184,8 @@ public final class LookupClient {
             // One floodfill may lack a slot, which would then get none of a burst of streams.
             boolean wantsAllSlots = newest.slot().shared() && waiters.size() > 1 && query.wanted.equals(SlotSet.ALL);
             // One may also still have an earlier run's record, and a caller that avoids the cache wants the newest.
-            boolean hearsAll = wantsAllSlots || waiters.stream().anyMatch(waiter -> !waiter.mayUseCache);
+            boolean hearsAll =
+                    wantsAllSlots || mayBeLeftBehind() || waiters.stream().anyMatch(waiter -> !waiter.mayUseCache);
             return ((isNews && !hearsAll) || !othersAwaited) && completeWithKnownRecord()
                     ? Lookup.Use.ENOUGH
                     : Lookup.Use.WAIT_FOR_NEWER;
@@ -245,6 +247,11 @@ public final class LookupClient {
         public void onFailed(Failure failure) {
             if (failure == Failure.NOT_FOUND || failure == Failure.LAPSED) negativeCache.put(query.key, failure);
             fail(failure);
+        }
+
+        /** When a small network loses relays, a replica may become the owner's guard, and is then sent no new record. */
+        private boolean mayBeLeftBehind() {
+            return table.subnetCount() <= Replication.REPLICAS && tunnelRpc.hasFailedRecently() && !isRefresh();
         }
 
         private boolean isRefresh() {
