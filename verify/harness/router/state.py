@@ -20,6 +20,7 @@ SUBNET, MARK = 44, b"plain-text-mark"
 class Router(RouterProcess):
     def __init__(self) -> None:
         super().__init__(subnet=SUBNET)
+        self.port += 1  # Its NAT must know the port, and a hidden router would trade the usual one for a secret.
         self.floodfill = self.n < (args.floodfills or max(4, args.routers // 4))
         self.options += ["--floodfill"] if self.floodfill else ["--never-floodfill"] * bool(args.floodfills)
         self.options += ["--testnet"] * args.testnet + ["--console", str(CONSOLE_PORT + self.n)]

@@ -29,7 +29,7 @@ final class Transports {
         }
         InetAddress address = settings.listen().getAddress();
         int port = settings.listen().getPort();
-        if (!role.listed() && address.isAnyLocalAddress() && port == Settings.DEFAULT_PORT)
+        if (!role.listed() && (role.hidden() || address.isAnyLocalAddress()) && port == Settings.DEFAULT_PORT)
             port = role.personal() ? 0 : SecretPort.of(settings.data(), crypto);
         try {
             return role.listed() || !address.equals(InetAddress.ofLiteral("0.0.0.0"))

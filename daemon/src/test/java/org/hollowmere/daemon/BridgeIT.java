@@ -109,7 +109,8 @@ class BridgeIT {
                 Run bridge = Run.start("bridge", "--testnet", "--data", site, "--listen", listen)) {
             bridge.awaitLine("Listening");
             String path = block.split(" ", -1)[2];
-            try (Run prober = Run.program("curl", "-sk", "https://127.0.0.1:" + https + path)) {
+            try (Run prober =
+                    Run.program("curl", "-sk", "--interface", "127.0.0.2", "https://127.0.0.1:" + https + path)) {
                 assertThat(prober.finish().succeeded()).isEqualTo("This site has no such page");
             }
             try (Run router = Run.start(
@@ -133,6 +134,11 @@ class BridgeIT {
                     exchange(sender, receiver, address, 2);
                 }
             }
+            assertThat(site.resolve("access.log"))
+                    .content()
+                    .as("whom the bridge turned away")
+                    .contains(path)
+                    .doesNotContain("127.0.0.2");
         }
     }
 

@@ -171,6 +171,11 @@ public final class Destinations implements Opener {
         }
 
         @Override
+        public void setRefusesNewStreams(boolean refuses) {
+            destination.setRefusesNewStreams(refuses);
+        }
+
+        @Override
         public void watchSlots(SlotSet foreign) {
             destination.watchSlots(foreign);
         }

@@ -3,12 +3,16 @@ package org.hollowmere.node;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 
 /**
@@ -46,6 +50,25 @@ public final class KernelKey {
             case "Linux aarch64", "Linux riscv64" -> Optional.of(new KernelKey(217, 219, name));
             default -> Optional.empty();
         };
+    }
+
+    /** For how long this machine, or this container, has been able to keep such keys. Zero if it cannot. */
+    public static Duration ageOfKeyring() {
+        boolean works = named("probe")
+                .map(key -> key.write(new byte[1], Duration.ofSeconds(1)))
+                .orElse(false);
+        if (!works) return Duration.ZERO;
+        try {
+            String seconds = Files.readString(Path.of("/proc/uptime")).split("[. ]", 2)[0];
+            Duration uptime = Duration.ofSeconds(Long.parseLong(seconds));
+            return ProcessHandle.of(1)
+                    .flatMap(init -> init.info().startInstant())
+                    .map(start -> Duration.between(start, Instant.now()))
+                    .filter(age -> age.compareTo(uptime) < 0)
+                    .orElse(uptime);
+        } catch (IOException | NumberFormatException _) {
+            return Duration.ZERO;
+        }
     }
 
     /** Empty if none was written, or it has expired. */

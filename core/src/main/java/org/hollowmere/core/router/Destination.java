@@ -40,6 +40,9 @@ public interface Destination extends Resolver {
     /** Makes this one of several routers that serve the address. It must be called in the turn that opened it. */
     void takeSlot(Slot slot);
 
+    /** While it does, peers take their new streams to another slot, if there is one. Open streams go on. */
+    default void setRefusesNewStreams(boolean refuses) {}
+
     /** Looks for its keys in slots that are not its owner's, from now on. */
     default void watchSlots(SlotSet foreign) {}
 

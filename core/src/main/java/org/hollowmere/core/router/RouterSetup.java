@@ -10,6 +10,7 @@ import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.link.Carrier;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Internet;
 
 /**
  * Everything that a driver gives a router.
@@ -99,6 +100,10 @@ public record RouterSetup(
     public static boolean namesIpv6(List<RouterInfo> bootstrap, byte[] savedPeers) {
         return Stream.concat(bootstrap.stream().map(RouterInfo::contact), SavedPeers.read(savedPeers).peers().stream())
                 .anyMatch(peer -> !peer.endpoint().isIpv4());
+    }
+
+    public static boolean hasPublicPeers(byte[] savedPeers) {
+        return SavedPeers.read(savedPeers).peers().stream().anyMatch(peer -> Internet.PUBLIC.mayDial(peer.endpoint()));
     }
 
     public MemoryPlan memory() {

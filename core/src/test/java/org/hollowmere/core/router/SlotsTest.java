@@ -91,6 +91,20 @@ final class SlotsTest {
         assertThat(doomed).isNotEmpty().hasSize(sender.failures.size() + newcomer.failures.size());
     }
 
+    @Test
+    void newStreamsGoRoundASlotThatRefusesThemAndComeBackAfterwards() throws Refused {
+        serve(0, 1);
+        app(0).destination().setRefusesNewStreams(true);
+        for (int round = 0; round < 10; round++) confirm(3);
+        assertThat(app(0).received).isEmpty();
+        assertThat(sender.failures).isEmpty();
+
+        app(0).destination().setRefusesNewStreams(false);
+        network.run(6_000);
+        for (int round = 0; round < 4; round++) confirm(3);
+        assertThat(app(0).received).isNotEmpty();
+    }
+
     /** Their messages filled the sender's memory for 52 s, and then its application's socket. */
     @Test
     void streamsThatAreStuckOnADeadSlotKeepNoMemoryFromTheOthers() throws Refused {

@@ -13,6 +13,16 @@ public final class Forwarder implements ByteStream.Observer {
     /** The service is at the first of its addresses that answers, and reads {@code greeting} before the initiator's bytes. */
     public static void forward(
             ByteStream call, List<? extends SocketAddress> service, byte[] greeting, LocalPorts ports) {
+        forward(call, service, greeting, ports, () -> {});
+    }
+
+    /** {@code unreachable} runs if the call is refused because no address answers. */
+    public static void forward(
+            ByteStream call,
+            List<? extends SocketAddress> service,
+            byte[] greeting,
+            LocalPorts ports,
+            Runnable unreachable) {
         var waiting = new Forwarder();
         call.observe(waiting);
         ports.dial(
@@ -25,7 +35,10 @@ public final class Forwarder implements ByteStream.Observer {
                     if (greeting.length > 0) socket.send(greeting);
                     Splice.answer(socket, call, ports.reactor());
                 },
-                () -> call.refuse(Reason.STREAM_CLOSED));
+                () -> {
+                    call.refuse(Reason.STREAM_CLOSED);
+                    unreachable.run();
+                });
     }
 
     @Override

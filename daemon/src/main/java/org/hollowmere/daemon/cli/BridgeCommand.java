@@ -37,7 +37,7 @@ import picocli.CommandLine.ScopeType;
 final class BridgeCommand implements Callable<Integer> {
     private static final String DEFAULT_LISTEN = "127.0.0.1:7490";
 
-    /** All that the bridge refuses, and all that fails, goes on to a path that the site lacks, and gets the site's answer. */
+    /** All that the bridge refuses, and all that fails, goes on to a path that the site lacks, and gets the site's answer. nginx asks itself for that, so that its log has its own address and not the user's. */
     private static final String NGINX = """
             location = SECRET_PATH {
                 proxy_pass http://BRIDGE_ADDRESS;
@@ -54,6 +54,23 @@ final class BridgeCommand implements Callable<Integer> {
                 error_log /dev/null emerg;
             }
             location @no_such_page {
+                set $own_address $server_addr;
+                if ($server_addr ~ :) { set $own_address [$server_addr]; }
+                proxy_pass $scheme://$own_address:${server_port}SECRET_PATH-$is_args$args;
+                proxy_http_version 1.1;
+                proxy_set_header Host $http_host;
+                proxy_set_header Cookie "";
+                proxy_ssl_server_name on;
+                proxy_ssl_name $host;
+                proxy_ssl_protocols TLSv1.2 TLSv1.3;
+                proxy_intercept_errors off;
+                add_header Not-Twice "";
+                error_page 500 502 504 = @no_such_page_logged;
+                recursive_error_pages on;
+                access_log off;
+                error_log /dev/null emerg;
+            }
+            location @no_such_page_logged {
                 rewrite ^ SECRET_PATH- last;
             }
             """;

@@ -14,6 +14,7 @@ import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.daemon.serve.ProxyHeader;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.node.store.ReaderList;
 import picocli.CommandLine.Command;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
             "Whoever has them can impersonate that destination. Routers that have them online at once each need their own --slot."
         })
 final class KeysCommand {
+    private static final String PASSPHRASE = "HOLLOWMERE_KEYS_PASSPHRASE";
     private static final Path PIPE = Path.of("-");
     private static final int LONGEST_KEY_FILE = 128 << 10;
 
@@ -38,13 +40,21 @@ final class KeysCommand {
 
     @Command(
             name = "export",
-            description = "Write a destination's keys and readers to a new file. They are not encrypted.")
+            description = {
+                "Write a destination's keys and readers to a new file.",
+                "They are encrypted with the passphrase that you give when asked, or in " + PASSPHRASE
+                        + ". With none they are not."
+            })
     void export(
             @Mixin DataOption data,
             @Parameters(paramLabel = "NAME", description = "The destination.") String name,
             @Parameters(paramLabel = "FILE", description = "Or -, to pipe them into gpg or age.") Path file)
             throws Problem {
         byte[] keys = data.directory().exportKeys(name);
+        // The program at a pipe's other end may be asking for a passphrase of its own.
+        Optional<String> passphrase =
+                file.equals(PIPE) && System.getenv(PASSPHRASE) == null ? Optional.empty() : newPassphrase();
+        if (passphrase.isPresent()) keys = SealedKeys.seal(keys, passphrase.get());
         try {
             if (file.equals(PIPE)) System.out.writeBytes(keys);
             else PrivateFiles.createAnywhere(file, keys);
@@ -65,7 +75,7 @@ final class KeysCommand {
             @Parameters(paramLabel = "FILE", description = "Or -, for standard input.") Path file)
             throws Problem {
         try (InputStream in = file.equals(PIPE) ? System.in : Files.newInputStream(file)) {
-            data.directory().importKeys(name, in.readNBytes(LONGEST_KEY_FILE));
+            data.directory().importKeys(name, unsealed(in.readNBytes(LONGEST_KEY_FILE)));
         } catch (IOException e) {
             throw Problem.cannot("read " + file, e, "Name a file that `hollowmere keys export` wrote.");
         }
@@ -174,6 +184,24 @@ final class KeysCommand {
         }
         if (readers.isEmpty())
             output.progress((list.isEmpty() ? "Anyone with its address" : "Nobody") + " can reach " + name + ".");
+    }
+
+    private static Optional<String> newPassphrase() throws Problem {
+        Optional<String> passphrase = Prompts.secret(
+                PASSPHRASE, "A passphrase for the file, or just Enter to let whoever finds it pose as you:");
+        if (passphrase.isPresent() && !passphrase.equals(Prompts.secret(PASSPHRASE, "The same again:")))
+            throw new Problem("The two passphrases differ. Nothing was written.", "Try again.");
+        return passphrase;
+    }
+
+    private static byte[] unsealed(byte[] file) throws Problem {
+        if (!FileFormat.SEALED_KEYS.isHeadingOf(file)) return file;
+        return SealedKeys.open(
+                file,
+                Prompts.secret(PASSPHRASE, "The file's passphrase:")
+                        .orElseThrow(() -> new Problem(
+                                "Those keys are encrypted.",
+                                "Give their passphrase in a terminal, or in " + PASSPHRASE + ".")));
     }
 
     /** A router that is running reads the list again. One that starts later reads it anyway. */

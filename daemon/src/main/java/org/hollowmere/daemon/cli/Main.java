@@ -62,6 +62,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // They name a newsroom, files and a message, and the command runs for minutes.
+        if (arguments.length > 2
+                && Set.of("tip send", "tip replies", "desk reply").contains(arguments[0] + " " + arguments[1]))
+            OwnArguments.hideLast(arguments.length - 2);
         System.exit(run(OperatingSystem.current().arguments(Main.class, arguments)));
     }
 

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -57,9 +56,8 @@ final class Terminal {
 
     /** Any other job is stopped when it touches the terminal, and one under {@code timeout} is never resumed. */
     private static boolean isInForeground() throws IOException {
-        String stat = Files.readString(Path.of("/proc/self/stat"), ISO_8859_1);
         // After the name: the state, parent, process group, session, terminal, and the terminal's foreground group.
-        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+        String[] fields = OwnArguments.statFields();
         return fields[2].equals(fields[5]);
     }
 

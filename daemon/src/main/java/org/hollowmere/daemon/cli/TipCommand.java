@@ -30,6 +30,7 @@ import org.hollowmere.newsroom.source.ReplyExport;
 import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
+import org.hollowmere.newsroom.source.VisitGap;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
@@ -92,6 +93,9 @@ final class TipCommand {
         @Mixin
         WaitOption waits = new WaitOption();
 
+        /** Known once the visit has its cards. */
+        boolean onPrivateNetwork;
+
         @FunctionalInterface
         interface Work {
             void run(SourceSession visit) throws Problem;
@@ -110,12 +114,18 @@ final class TipCommand {
             } else if (joining.cards().isEmpty() && !invitation.routers().isEmpty()) {
                 throw Text.problem("only_invitation_routers");
             }
+            onPrivateNetwork = joining.isPrivateNetwork();
+            RandomDelay beforeCalling = waits.choose(RandomDelay.BEFORE_CALLING, joining);
+            VisitGap gap = VisitGap.of(joining, beforeCalling);
+            ClientRouter.checkCards(joining);
+            while (!gap.untilNext().isZero()) pause(gap.untilNext(), "waiting_to_start");
             try (ClientRouter router = ClientRouter.start(joining, new byte[0])) {
+                gap.onStarted(router::isRunning);
                 output.progress(Text.of("connecting"));
                 var keys = CompletableFuture.supplyAsync(() -> phrase.stretch(invitation.newsroom()));
                 HostGroup hosts = router.reach(invitation);
                 if (router.isTooSmallToHideIn()) onSmallNetwork(Text.of("small_network_warning"));
-                pause(waits.choose(RandomDelay.BEFORE_CALLING, joining).draw(), "waiting_to_call");
+                pause(beforeCalling.draw(), "waiting_to_call");
                 DirectoryView view = hosts.viewDirectory(1);
                 output.progress(Text.of(
                         "newsroom_line",
@@ -167,7 +177,7 @@ final class TipCommand {
                 negatable = true,
                 description =
                         "Send without asking, even if the newsroom's list of journalists cannot be checked just now"
-                                + " (default: only with --testnet).")
+                                + " (default: only on a private --testnet).")
         @Nullable
         Boolean sendUnchecked;
 
@@ -178,7 +188,7 @@ final class TipCommand {
                 names = SMALL_NETWORK,
                 negatable = true,
                 description =
-                        "Send without asking, even if the network is too small to keep you anonymous (default: only with --testnet).")
+                        "Send without asking, even if the network is too small to keep you anonymous (default: only on a private --testnet).")
         @Nullable
         Boolean smallNetwork;
 
@@ -245,8 +255,8 @@ final class TipCommand {
             requireConsent(warning.get(), consents(sendUnchecked) || visit.needsConsent(), SEND_UNCHECKED);
         }
 
-        private boolean consents(@Nullable Boolean option) throws Problem {
-            return option != null ? option : join.joining().testnet();
+        private boolean consents(@Nullable Boolean option) {
+            return option != null ? option : onPrivateNetwork;
         }
 
         /** Nothing is sent after a warning unless an option, or a person at a terminal, has said so. */

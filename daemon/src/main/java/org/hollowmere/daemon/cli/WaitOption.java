@@ -15,11 +15,12 @@ final class WaitOption {
     @Option(
             names = "--wait",
             negatable = true,
-            description = "Wait for up to 5 minutes before calling the newsroom, and in a terminal up to 2 afterwards,"
-                    + " so that the times do not point to you (default: unless --testnet).")
+            description =
+                    "Keep visits 10 minutes apart. Wait for up to 5 before calling the newsroom, and in a terminal up to 2 afterwards,"
+                            + " so that the times do not point to you (default: unless on a private --testnet).")
     private @Nullable Boolean waits;
 
     RandomDelay choose(RandomDelay usual, BootstrapOptions joining) {
-        return requireNonNullElse(waits, !joining.testnet()) ? usual : RandomDelay.NONE;
+        return requireNonNullElse(waits, !joining.isPrivateNetwork()) ? usual : RandomDelay.NONE;
     }
 }

@@ -1,12 +1,19 @@
 package org.hollowmere.daemon.config;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.stream.memory.StreamPartitions;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
+import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 
@@ -38,6 +45,11 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
             throw new Problem(
                     "A router that sleeps cannot have --socks, --sam, --serve, --newsroom-host or --mail-host, which need the network all the time.",
                     "Use --client in place of --sleep, or run a second router with another --data.");
+        }
+        if (listed && settings.testnet() && !settings.publicLocation() && joinsRealNetwork(settings, directory)) {
+            throw new Problem(
+                    "This router would join a real network, where --testnet would make it a relay and so show where its addresses are. Nothing was changed.",
+                    "Leave out --testnet, or use another --data and the testnet's own cards. If it is no secret where they are, add --public-location.");
         }
         if (settings.testnet() || settings.publicLocation())
             return new Role(listed, settings.client(), false, true, RouterConfig.SHARED_MEMORY);
@@ -73,6 +85,21 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
     public int maxTunnelsPerAddress(Settings settings) {
         boolean limited = hidden && settings.maxGuards() == RouterConfig.DEFAULT_MAX_GUARDS;
         return limited ? RouterConfig.TUNNELS_OF_HIDDEN_ADDRESS : settings.maxTunnels();
+    }
+
+    /** It has been an unlisted router on the public internet, or one of its cards came with the program. */
+    private static boolean joinsRealNetwork(Settings settings, DataDirectory directory) throws Problem {
+        if (!directory.hasRouterIdentity() && RouterSetup.hasPublicPeers(directory.savedPeers())) return true;
+        Path bootstrap = settings.bootstrap();
+        if (bootstrap == null) return false;
+        var crypto = new SodiumCrypto();
+        List<Endpoint> packaged = BootstrapFile.readPackaged(crypto).stream()
+                .map(card -> card.contact().endpoint())
+                .filter(Internet.PUBLIC::mayDial)
+                .toList();
+        return !packaged.isEmpty()
+                && BootstrapFile.read(bootstrap, crypto).stream()
+                        .anyMatch(card -> packaged.contains(card.contact().endpoint()));
     }
 
     private static void checkCap(Settings settings, boolean listed) throws Problem {

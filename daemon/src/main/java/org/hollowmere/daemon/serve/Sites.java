@@ -21,6 +21,8 @@ import org.hollowmere.daemon.bytes.OwnSlots;
 
 /** The services that this router offers. Those with one name share a destination, which is online while any is. */
 public final class Sites {
+    private static final long PROBE_MILLIS = 250;
+
     private final ByteDestinations byteDestinations;
     private final LocalPorts ports;
     private final Crypto crypto;
@@ -89,6 +91,7 @@ public final class Sites {
         final ProxyHeader proxyHeader;
         final OwnSlots slot;
         boolean ready;
+        boolean standsAside;
 
         Site(Seed keys, OwnSlots slot) throws Refused {
             this.slot = slot;
@@ -124,7 +127,26 @@ public final class Sites {
             byte[] header = {};
             if (target.proxyProtocol())
                 header = reader == null ? proxyHeader.of(call.peer(), port) : proxyHeader.ofReader(reader, port);
-            Forwarder.forward(call, target.addresses(), header, ports);
+            Forwarder.forward(call, target.addresses(), header, ports, () -> onUnreachable(target));
+        }
+
+        /** Visitors go to the other slots until the service is back. They name their port only once they have chosen one. */
+        private void onUnreachable(Target target) {
+            if (slot.shared() && !standsAside && servesOnly(target)) standAsideWhileDown(target);
+        }
+
+        private void standAsideWhileDown(Target target) {
+            standsAside = true;
+            ports.probe(target.addresses(), isDown -> {
+                standsAside = isDown && servesOnly(target);
+                byteDestination.destination().setRefusesNewStreams(standsAside);
+                if (standsAside) ports.reactor().after(PROBE_MILLIS, () -> standAsideWhileDown(target));
+            });
+        }
+
+        private boolean servesOnly(Target target) {
+            return !offers.isEmpty()
+                    && offers.stream().allMatch(offer -> offer.service.target().isSameService(target));
         }
     }
 }

@@ -16,7 +16,12 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Refusal;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.FastRelay;
 import org.hollowmere.daemon.config.Role;
@@ -208,6 +213,28 @@ class RoleTest {
         int port = portByDefault();
 
         assertThat(port).isNotEqualTo(Settings.DEFAULT_PORT).isEqualTo(portByDefault());
+    }
+
+    @Test
+    void alsoIfItListensOnOneAddress() throws Exception {
+        List<String> arguments =
+                List.of("router", "--data=" + directory.root(), "--listen=127.0.0.1:" + Settings.DEFAULT_PORT);
+        try (Daemon daemon = Daemon.start(parse(arguments))) {
+            assertThat(daemon.port()).isNotEqualTo(Settings.DEFAULT_PORT);
+        }
+    }
+
+    @Test
+    void testnetDoesNotMakeARelayOfARealNetworksHiddenRouter() throws Exception {
+        // Format 3: no guards, one peer, and no lists.
+        var saved = new WireWriter().u8(3).u8(0).u8(1);
+        RouterInfo.introduction(new Seed(new byte[Seed.SIZE]), Endpoint.ipv4(0x0b000001, 1), new SodiumCrypto())
+                .contact()
+                .write(saved);
+        directory.savePeers(saved.u8(0).blob(new byte[0]).toBytes());
+
+        assertThatThrownBy(() -> roleWith("--testnet")).hasMessageContaining("real network");
+        assertThat(roleWith("--testnet", "--public-location").listed()).isTrue();
     }
 
     @Test

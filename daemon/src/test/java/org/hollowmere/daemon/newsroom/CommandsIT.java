@@ -135,6 +135,9 @@ class CommandsIT {
         }
         try (Run script = NEWSROOM.tip(home, "", "send", invitation, "--message", "unasked", "--wait")) {
             assertThat(script.awaitLine("Waiting for ")).contains("before calling the newsroom");
+            assertThat(Files.readString(Path.of("/proc/" + script.process().pid() + "/cmdline")))
+                    .contains("tip\0send")
+                    .doesNotContain("unasked", invitation.toString());
         }
         assertThat(RealNewsroom.json(NEWSROOM.desk("list", "--json"))).hasSize(1);
     }

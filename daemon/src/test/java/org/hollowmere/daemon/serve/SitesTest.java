@@ -12,6 +12,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.daemon.bytes.Bench;
 import org.hollowmere.daemon.bytes.ByteDestination;
+import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.daemon.bytes.TcpApp;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.socks.SocksProxy;
@@ -81,6 +82,19 @@ class SitesTest {
         assertThat(visitor.readBytes(12)[3]).isEqualTo((byte) SUCCEEDED);
         assertThat(visitor.readLine()).isEqualTo("text");
         assertThat(visitor.ending()).isEqualTo(TcpApp.Ending.CLOSED);
+    }
+
+    @Test
+    void aSlotStandsAsideWhileItsServerIsDown(@TempDir Path directory) throws Exception {
+        Service service = Service.parse("site", "unix:" + directory.resolve("web"));
+        offer(service.inSlot(OwnSlots.parse("0/2")));
+        assertThat(visit(70, "")).isEqualTo(REFUSED);
+        bench.reactor.runFor(5_000);
+        assertThat(bench.network.someoneRefuses).isTrue();
+
+        var _ = bench.server(directory.resolve("web"), 8);
+        bench.reactor.runFor(1_000);
+        assertThat(bench.network.someoneRefuses).isFalse();
     }
 
     @Test

@@ -59,6 +59,9 @@ public final class FakeRouter implements Opener {
     private final ArrayDeque<Runnable> inFlight = new ArrayDeque<>();
     private final ArrayDeque<Runnable> news = new ArrayDeque<>();
 
+    /** What {@link Destination#setRefusesNewStreams} was last told. It has no effect here. */
+    public boolean someoneRefuses;
+
     public FakeRouter(Reactor reactor) {
         this.reactor = reactor;
     }
@@ -138,6 +141,11 @@ public final class FakeRouter implements Opener {
 
         @Override
         public void takeSlot(Slot slot) {}
+
+        @Override
+        public void setRefusesNewStreams(boolean refuses) {
+            someoneRefuses = refuses;
+        }
 
         @Override
         public void admitOnly(Readers readers) {}

@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.node.problem.Problem;
@@ -30,6 +32,20 @@ public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit, 
     /** With no cards of its own, it has those that the installed program has now. */
     public BootstrapOptions orPackaged() throws Problem {
         return cards.isEmpty() ? by(cardsFrom(null)) : this;
+    }
+
+    /** Whether it is a testnet with no card on the public internet. Only there may a source's safeguards be off unasked. */
+    public boolean isPrivateNetwork() {
+        return testnet && cards.stream().noneMatch(BootstrapOptions::isPublic);
+    }
+
+    private static boolean isPublic(String card) {
+        try {
+            return Internet.PUBLIC.mayDial(
+                    RouterInfo.parse(card, new SodiumCrypto()).contact().endpoint());
+        } catch (Malformed _) {
+            return false; // No router starts with it.
+        }
     }
 
     public BootstrapOptions by(List<String> otherCards) {

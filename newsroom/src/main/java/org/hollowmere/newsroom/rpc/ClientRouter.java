@@ -94,20 +94,9 @@ public final class ClientRouter implements AutoCloseable {
             throws Problem {
         byte[] earlierWitnesses = witnesses.load();
         Crypto crypto = new SodiumCrypto();
-        Internet internet = joining.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        var cards = new ArrayList<RouterInfo>();
-        try {
-            for (String card : joining.cards()) cards.add(RouterInfo.parse(card, crypto));
-        } catch (Malformed _) {
-            throw Text.problem("bad_card");
-        }
-        if (savedPeers.length == 0) {
-            if (cards.isEmpty()) throw Text.problem("no_bootstrap");
-            if (cards.stream().noneMatch(card -> internet.mayDial(card.contact().endpoint()))) {
-                throw Text.problem("private_bootstrap");
-            }
-            if (subnetsOf(cards, internet) < MIN_CARD_SUBNETS) throw Text.problem("short_bootstrap");
-        }
+        Internet internet = internetOf(joining);
+        List<RouterInfo> cards = cardsOf(joining);
+        if (savedPeers.length == 0) checkCards(joining);
         try {
             boolean knowsIpv6 = RouterSetup.namesIpv6(cards, savedPeers);
             Transport transport = address != null
@@ -141,6 +130,32 @@ public final class ClientRouter implements AutoCloseable {
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
+    }
+
+    /** Refuses cards that no router without saved peers would start with. */
+    public static void checkCards(BootstrapOptions joining) throws Problem {
+        List<RouterInfo> cards = cardsOf(joining);
+        Internet internet = internetOf(joining);
+        if (cards.isEmpty()) throw Text.problem("no_bootstrap");
+        if (cards.stream().noneMatch(card -> internet.mayDial(card.contact().endpoint()))) {
+            throw Text.problem("private_bootstrap");
+        }
+        if (subnetsOf(cards, internet) < MIN_CARD_SUBNETS) throw Text.problem("short_bootstrap");
+    }
+
+    private static Internet internetOf(BootstrapOptions joining) {
+        return joining.testnet() ? Internet.TESTNET : Internet.PUBLIC;
+    }
+
+    private static List<RouterInfo> cardsOf(BootstrapOptions joining) throws Problem {
+        var cards = new ArrayList<RouterInfo>();
+        var crypto = new SodiumCrypto();
+        try {
+            for (String card : joining.cards()) cards.add(RouterInfo.parse(card, crypto));
+        } catch (Malformed _) {
+            throw Text.problem("bad_card");
+        }
+        return cards;
     }
 
     /**

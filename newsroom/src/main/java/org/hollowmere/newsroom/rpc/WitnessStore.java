@@ -18,7 +18,7 @@ public interface WitnessStore {
 
     /** For a program that writes no file. Testnets come and go, and their relays must not count against each other. */
     static WitnessStore offDisk(BootstrapOptions joining) {
-        return joining.testnet() ? inMemory() : inKernel("recent-peers");
+        return joining.isPrivateNetwork() ? inMemory() : inKernel("recent-peers");
     }
 
     /**

@@ -33,23 +33,24 @@ public final class SourcePages implements LocalSite.Pages {
         }
     }
 
+    /** No router runs yet, since the last visit may be too recent. */
+    private record Planned(Invitation invitation, BootstrapOptions joining, boolean byItsRouters) {}
+
     /** The router has joined the network, and has not called the newsroom yet. */
     private record Joined(Invitation invitation, HostGroup hosts, boolean smallNetwork, long callAtNanos) {
         Duration untilCall() {
             return Duration.ofNanos(Math.max(0, callAtNanos - System.nanoTime()));
-        }
-
-        String describeWait() {
-            return untilCall().isZero() ? "" : Text.of("source_wait_left", Text.clock(untilCall()));
         }
     }
 
     private final BootstrapOptions joining;
     private final RandomDelay beforeCalling;
     private final WitnessStore witnesses;
+    private final VisitGap gap;
     private volatile String invitationText;
     private volatile String bridgesText = "";
     private volatile @Nullable ClientRouter router;
+    private volatile @Nullable Planned planned;
     private volatile @Nullable Joined waiting;
     private volatile @Nullable Newsroom newsroom;
     private volatile @Nullable ConversationPage conversation;
@@ -64,10 +65,15 @@ public final class SourcePages implements LocalSite.Pages {
 
     /** {@code invitation} fills in the first page, and may be empty. */
     public SourcePages(BootstrapOptions joining, String invitation) {
-        this(joining, invitation, joining.testnet() ? RandomDelay.NONE : RandomDelay.BEFORE_CALLING);
+        this(joining, invitation, joining.isPrivateNetwork() ? RandomDelay.NONE : RandomDelay.BEFORE_CALLING);
     }
 
     public SourcePages(BootstrapOptions joining, String invitation, RandomDelay beforeCalling) {
+        this(joining, invitation, beforeCalling, VisitGap.of(joining, beforeCalling));
+    }
+
+    SourcePages(BootstrapOptions joining, String invitation, RandomDelay beforeCalling, VisitGap gap) {
+        this.gap = gap;
         this.joining = joining;
         this.beforeCalling = beforeCalling;
         witnesses = WitnessStore.offDisk(joining);
@@ -104,7 +110,8 @@ public final class SourcePages implements LocalSite.Pages {
     @Override
     public Map<String, Object> state() {
         Joined joined = waiting;
-        if (joined != null) return Json.object("activity", joined.describeWait());
+        if (planned != null) return Json.object("activity", describeWait(gap.untilNext()));
+        if (joined != null) return Json.object("activity", describeWait(joined.untilCall()));
         ConversationPage open = conversation;
         return open == null ? Map.of() : open.state();
     }
@@ -141,13 +148,26 @@ public final class SourcePages implements LocalSite.Pages {
                 : joining.through(Bridges.parse(bridgesText, Text.of("source_bridges_source")));
         waiting = null;
         newsroom = null;
+        if (router != null) router.close();
+        join(request, new Planned(invitation, consented ? chosen.by(invitation.routers()) : chosen, consented), false);
+    }
+
+    private void join(WebRequest request, Planned visit, boolean atOnce) throws IOException, Problem {
+        Invitation invitation = visit.invitation;
+        planned = null;
         try {
-            if (router != null) router.close();
-            router = ClientRouter.start(consented ? chosen.by(invitation.routers()) : chosen, new byte[0], witnesses);
-            reach(router, invitation);
+            ClientRouter.checkCards(visit.joining);
+            if (!atOnce && !gap.untilNext().isZero()) {
+                planned = visit;
+            } else {
+                ClientRouter started = ClientRouter.start(visit.joining, new byte[0], witnesses);
+                router = started;
+                gap.onStarted(started::isRunning);
+                reach(started, invitation);
+            }
             request.redirect("");
         } catch (Problem e) {
-            if (consented || invitation.routers().isEmpty() || (router != null && router.hasJoined())) throw e;
+            if (visit.byItsRouters || invitation.routers().isEmpty() || (router != null && router.hasJoined())) throw e;
             request.page(
                     "source/routers",
                     Json.object("invitation", invitationText),
@@ -164,9 +184,14 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     private synchronized void endWait(WebRequest request) throws IOException, Problem {
+        boolean atOnce = !request.field("now").isEmpty();
+        Planned visit = planned;
+        if (visit != null) {
+            join(request, visit, atOnce);
+            return;
+        }
         Joined joined = waiting;
-        if (joined != null
-                && (joined.untilCall().isZero() || !request.field("now").isEmpty())) call(joined);
+        if (joined != null && (joined.untilCall().isZero() || atOnce)) call(joined);
         request.redirect("");
     }
 
@@ -176,6 +201,7 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     private synchronized void forgetNewsroom(WebRequest request) throws IOException {
+        planned = null;
         waiting = null;
         if (conversation == null) newsroom = null;
         request.redirect("");
@@ -216,10 +242,23 @@ public final class SourcePages implements LocalSite.Pages {
         Newsroom at = newsroom;
         ConversationPage open = conversation;
         Joined joined = waiting;
+        if (planned != null) {
+            request.page(
+                    "source/waiting",
+                    Json.object("small_network", false, "offline", true, "activity", describeWait(gap.untilNext())),
+                    problem);
+            return;
+        }
         if (joined != null) {
             request.page(
                     "source/waiting",
-                    Json.object("small_network", joined.smallNetwork, "activity", joined.describeWait()),
+                    Json.object(
+                            "small_network",
+                            joined.smallNetwork,
+                            "offline",
+                            false,
+                            "activity",
+                            describeWait(joined.untilCall())),
                     problem);
             return;
         }
@@ -251,6 +290,10 @@ public final class SourcePages implements LocalSite.Pages {
             request.page(
                     newPhrase.isPresent() && !phraseKept ? "source/phrase" : "source/conversation", values, problem);
         }
+    }
+
+    private static String describeWait(Duration left) {
+        return left.isZero() ? "" : Text.of("source_wait_left", Text.clock(left));
     }
 
     private static Map<String, Object> describe(Newsroom at) {

@@ -14,6 +14,8 @@ public enum FileFormat {
     DESTINATION_KEY("hollowmere destination key 1\n"),
     /** A heading of its own, so that no release serves it to everyone. In an export, its readers follow the key. */
     PRIVATE_SITE_KEY("hollowmere private site key 1\n"),
+    /** An export of either, under a passphrase. */
+    SEALED_KEYS("hollowmere sealed keys 1\n"),
     READERS("hollowmere readers 1\n"),
     ROOT_KEY("hollowmere newsroom root key 1\n"),
     MAIL_GROUP("hollowmere mail group 1\n"),
@@ -33,7 +35,7 @@ public enum FileFormat {
         return out.u32(checksum.getValue()).toBytes();
     }
 
-    boolean isHeadingOf(byte[] file) {
+    public boolean isHeadingOf(byte[] file) {
         return Arrays.equals(Arrays.copyOf(file, heading.length()), Bytes.ascii(heading));
     }
 

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** All the streams of one incarnation of one destination. */
 public final class Streams implements Tunnels.Listener {
     private final StreamContext context;
+    private boolean refusesNew;
     private final Timer review;
     private boolean closed;
 
@@ -151,6 +152,10 @@ public final class Streams implements Tunnels.Listener {
         context.scheduler().resume();
     }
 
+    public void setRefusesNew(boolean refuses) {
+        refusesNew = refuses;
+    }
+
     public SendScheduler scheduler() {
         return context.scheduler();
     }
@@ -201,7 +206,8 @@ public final class Streams implements Tunnels.Listener {
         public SessionManager.Reader accept(GarlicSession session, Address peer, long incarnation) {
             var stream = new StreamConnection(context, peer, true);
             stream.adopt(session, incarnation);
-            if (context.streamTable().acceptedPlaces.areClosedTo(peer)) stream.abort(Reason.PEER_FULL);
+            if (refusesNew) stream.abort(Reason.STREAM_CLOSED);
+            else if (context.streamTable().acceptedPlaces.areClosedTo(peer)) stream.abort(Reason.PEER_FULL);
             context.env().tunnels().onStreamAccepted();
             return stream;
         }

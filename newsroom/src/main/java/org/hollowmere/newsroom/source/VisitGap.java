@@ -1,0 +1,92 @@
+package org.hollowmere.newsroom.source;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.hollowmere.core.router.Router;
+import org.hollowmere.newsroom.rpc.BootstrapOptions;
+import org.hollowmere.node.KernelKey;
+
+/**
+ * Keeps a source's visits ten minutes apart. Each draws its own cards and guards, so whoever saw one start may see the
+ * other call, in either order. Where nothing is remembered, the last visit counts as having ended when memory began.
+ */
+public final class VisitGap {
+    /** How often a running visit says so. The gap has that much to spare, since a kill leaves no last word. */
+    private static final Duration HEARTBEAT = Duration.ofSeconds(5);
+
+    /** When this user's programs last had a router running. */
+    interface Memory {
+        Optional<Long> read();
+
+        void write(long nanos);
+    }
+
+    private final Duration gap;
+    private final Memory memory;
+    private final LongSupplier nanoTime;
+    private volatile long lastVisit;
+
+    VisitGap(Duration gap, Memory memory, Duration ageOfMemory, LongSupplier nanoTime) {
+        this.gap = gap;
+        this.memory = memory;
+        this.nanoTime = nanoTime;
+        lastVisit = nanoTime.getAsLong() - ageOfMemory.toNanos();
+    }
+
+    /** A source who has chosen not to wait still leaves word for a later run. A private network leaves none. */
+    public static VisitGap of(BootstrapOptions joining, RandomDelay beforeCalling) {
+        if (joining.isPrivateNetwork())
+            return new VisitGap(Duration.ZERO, in(Optional.empty()), Duration.ZERO, System::nanoTime);
+        return new VisitGap(
+                beforeCalling.equals(RandomDelay.NONE) ? Duration.ZERO : usual(),
+                in(KernelKey.named("recent-run")),
+                KernelKey.ageOfKeyring(),
+                System::nanoTime);
+    }
+
+    static Duration usual() {
+        return Duration.ofMillis(Router.WITNESSES_MATTER_MILLIS);
+    }
+
+    /** It does not run down while another of this user's programs is on a visit. */
+    public Duration untilNext() {
+        long shared = memory.read().orElse(lastVisit);
+        long now = nanoTime.getAsLong();
+        return gap.minusNanos(Math.clamp(Math.min(now - lastVisit, now - shared), 0, gap.toNanos()));
+    }
+
+    /** Counts as a visit for as long as the router runs, whether or not anybody answers it. */
+    public void onStarted(BooleanSupplier isRunning) {
+        mark();
+        Thread.ofPlatform().daemon().start(() -> {
+            for (; isRunning.getAsBoolean(); LockSupport.parkNanos(HEARTBEAT.toNanos())) mark();
+        });
+    }
+
+    void mark() {
+        lastVisit = nanoTime.getAsLong();
+        memory.write(lastVisit);
+    }
+
+    /** On Linux all processes have the same {@link System#nanoTime}, and setting the date does not move it. */
+    static Memory in(Optional<KernelKey> key) {
+        return new Memory() {
+            @Override
+            public Optional<Long> read() {
+                return key.flatMap(KernelKey::read)
+                        .filter(bytes -> bytes.length == Long.BYTES)
+                        .map(bytes -> ByteBuffer.wrap(bytes).getLong());
+            }
+
+            @Override
+            public void write(long nanos) {
+                byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(nanos).array();
+                key.ifPresent(each -> each.write(bytes, usual()));
+            }
+        };
+    }
+}
