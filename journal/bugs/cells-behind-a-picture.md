@@ -1,14 +1,16 @@
-# Cells behind a picture leave without a question
+# Cells behind a picture left without a question
 
     Findings: K23
-    Status: open
-    Test: ShownContentTest.andSoAreCellsBehindAPicture
+    Status: fixed
+    Test: ShownContentTest.andSoAreCellsBehindAPicture; verify/office/run behind round front
     Found by: a model mending the cleaner, at 9300dcf1
 
-**How it shows.** A picture or a chart on a sheet may lie over cells with values. So may a coloured shape that is not a rectangle, over cells or over a document's text. The source is not asked.
+**How it showed.** A picture, a chart or a coloured shape that is no rectangle could lie over cells with values, and such a shape over a document's text. The source was not asked.
 
-**Cause.** Where cells and lines of text lie is known only after a layout.
+**Fix.** `Sheet` places the cells by the sizes of rows and columns that the file has, and the source is asked if one with a value lies under something opaque. Flowing text has no such sizes, so every filled shape in front of it is asked about, as pictures were.
 
-**What was tried.** [Slides, rectangles and white shapes](covered-text-is-not-found.md) need none. Extending that rule to every picture, chart and shape would ask about the comparison's ordinary `image`, `chart` and `shape` files.
+**What failed.** [Asking about every picture on a sheet](covered-text-is-not-found.md) would ask about every logo and chart.
 
-**To try.** A picture that is anchored to cells names its first and last, so those could be searched for values. One that is anchored to the page needs the heights of rows, which are often left to the program.
+**Limit.** Words that run on beyond their cell count as lying in it.
+
+**Cost.** A filled shape round which a document's text does not wrap gets a question, even over an empty part of the page.

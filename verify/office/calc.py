@@ -211,6 +211,31 @@ def cells_behind_a_white_shape(doc: Document) -> None:
     doc.shape(sheet(doc).DrawPage, "Rectangle", FillColor=0xFFFFFF, Position=struct("awt.Point", 0, 0))
 
 
+@case(asks="may lie over")
+def cells_behind_a_picture(doc: Document) -> None:
+    cells(doc, "D22").String = "Pier"
+    doc.shape(sheet(doc).DrawPage, "GraphicObject", Graphic=doc.picture())
+
+
+@case(asks="may lie over")
+def cells_behind_an_anchored_ellipse(doc: Document) -> None:
+    cells(doc, "D42").String = "Pier"
+    doc.shape(sheet(doc).DrawPage, "Ellipse", Anchor=cells(doc, "C40"))
+
+
+@case(asks="may lie over")
+def cells_behind_a_chart(doc: Document) -> None:
+    cells(doc, "B12").String = "Pier"
+    chart(doc)
+
+
+@case()
+def cells_all_round_a_picture(doc: Document) -> None:
+    for name in "A22", "G22", "D16", "D29":
+        cells(doc, name).String = "Pier"
+    doc.shape(sheet(doc).DrawPage, "GraphicObject", Graphic=doc.picture())
+
+
 @case("ods", asks="rows, columns or cells")
 def hide_all(doc: Document) -> None:
     cells(doc, "A2").CellProtection = assign(cells(doc, "A2").CellProtection, IsHidden=True)

@@ -112,6 +112,11 @@ def shape(doc: Document) -> None:
     doc.shape(doc.model.DrawPage, "Ellipse", String="Approved", Description=SECRET)
 
 
+@case(asks="may lie over")
+def shape_in_front_of_the_text(doc: Document) -> None:
+    doc.shape(doc.model.DrawPage, "Ellipse", AnchorType="AT_PARAGRAPH", Surround="THROUGH", Opaque=True)
+
+
 @case()
 def text_box(doc: Document) -> None:
     doc.shape(doc.model.DrawPage, "Text", String="Approved")

@@ -41,6 +41,28 @@ class DrawnPagesTest {
     }
 
     @Test
+    void aTickThatIsLeftToTheViewerIsNotLost() throws IOException {
+        String box = formFilledWith("").replaceAll("/V<\\w*>", "");
+
+        assertThat(verdictOn(box.replace("/FT/Tx", "/FT/Btn/V/Yes/AS/Yes"))).isEqualTo(Verdict.NOT_DRAWN);
+        assertThat(verdictOn(box.replace("/FT/Tx", "/FT/Btn/V/Off/AS/Off"))).isEqualTo(Verdict.CLEANED);
+    }
+
+    @Test
+    void aPasswordIsDrawnAsStars() throws IOException {
+        assertThat(picturesOf(formFilledWith("Jane").replace("/FT/Tx", "/FT/Tx/Ff 8192")))
+                .isEqualTo(picturesOf(formFilledWith("****")));
+    }
+
+    @Test
+    void anEmptyFieldsBackgroundCoversThePage() throws IOException {
+        String field = "6 0 obj <</Subtype/Widget/FT/Tx/F 4/Rect[10 20 180 50]/MK<</BG[1 1 1]>>>> endobj";
+        String named = HEADING + " BT /H 14 Tf 20 30 Td (Jane Whistler) Tj ET";
+
+        assertThat(picturesOf(pdf(named, "", "/Annots[6 0 R]", field))).isEqualTo(picturesOf(pdf(HEADING, "", "", "")));
+    }
+
+    @Test
     void aFormIsHeldBackOnlyIfItsLettersCannotBeDrawn() throws IOException {
         // No font has a letter for a code that Unicode keeps unassigned for good.
         assertThat(verdictOn(formFilledWith("Ivan \uFDD0"))).isEqualTo(Verdict.LETTERS_MISSING);

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The copy of an office file has what the document shows once its changes are accepted, and no more. */
 @Tag("slow")
@@ -185,11 +184,10 @@ class ShownContentTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/cells-behind-a-picture.md")
     void andSoAreCellsBehindAPicture() throws IOException {
-        String sheet = "<office:spreadsheet><table-cell><text:p>" + SECRET
+        String sheet = "<office:body><office:spreadsheet><table><table-row><table-cell><text:p>" + SECRET
                 + "</text:p><draw:frame x='0cm' y='0cm' width='9cm' height='2cm'><draw:image/></draw:frame>"
-                + "</table-cell></office:spreadsheet>";
+                + "</table-cell></table-row></table></office:spreadsheet></office:body>";
         try (Screening screening = screen(odt(sheet))) {
             assertThat(screening.outcome()).contains("may lie over");
         }

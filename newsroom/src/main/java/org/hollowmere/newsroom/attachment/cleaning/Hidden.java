@@ -16,6 +16,8 @@ enum Hidden {
     /** Rows and columns that are hidden or filtered out. */
     CELLS,
     TEXT,
+    /** Words that only a rule, a formula or a link still has. */
+    CITED,
     /** Those of later pages, in a document of one. */
     HEADERS,
     SLIDES,
@@ -32,7 +34,7 @@ enum Hidden {
     /** A line as wide as this can strike out small print. */
     static final double MARKER_MILLIMETRES = 2;
 
-    /** Whether a shape among text or cells is such as people cover words with, unlike an arrow or a stamp. */
+    /** Whether a shape among cells is such as people cover words with, unlike an arrow or a stamp. */
     static boolean isPatch(boolean isRectangle, String fill) {
         return isRectangle ? !fill.isEmpty() : Colours.blend(fill, Colours.WHITE);
     }

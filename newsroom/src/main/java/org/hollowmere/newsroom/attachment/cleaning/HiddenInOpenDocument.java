@@ -15,6 +15,7 @@ final class HiddenInOpenDocument implements XmlWalk {
     private static final int MAX_STYLES = 20;
     private static final Pattern POSITIVE_LENGTH = Pattern.compile("[(, ][0.]*[1-9]");
 
+    private static final Pattern SPACES = Pattern.compile("\\s");
     private static final Pattern TINY = Pattern.compile("[0-2](\\.\\d+)?pt");
 
     // What an element hands down to its content. No attribute's name has a space.
@@ -39,7 +40,7 @@ final class HiddenInOpenDocument implements XmlWalk {
 
     private Map<String, String> openStyle = new HashMap<>();
     private int column;
-    private boolean cellHasText;
+    private final StringBuilder cellText = new StringBuilder();
 
     private HiddenInOpenDocument(boolean hasOnePage, Cleaning cleaning) {
         this.hasOnePage = hasOnePage;
@@ -71,6 +72,8 @@ final class HiddenInOpenDocument implements XmlWalk {
                 openStyle = new HashMap<>();
                 styles.put(tag.get("name"), openStyle);
             }
+            if (tag.name().equals("map") && blanks(tag.get("apply-style-name")))
+                cleaning.ask(Hidden.TEXT, tag.get("base-cell-address"));
             // That of letters has the same local name as that of a fill.
             if (tag.name().equals("text-properties")) tag.attributes().remove("opacity");
             openStyle.putAll(tag.attributes());
@@ -95,6 +98,7 @@ final class HiddenInOpenDocument implements XmlWalk {
                 column = 0;
             }
             case "table-column" -> {
+                hideIf(isCollapsed(tag), tag, Hidden.CELLS);
                 columns.put(column, tag);
                 column += tag.number("number-columns-repeated", 1);
             }
@@ -105,6 +109,15 @@ final class HiddenInOpenDocument implements XmlWalk {
             case "table-cell", "covered-table-cell" -> style = startCell(tag);
             case "notes" -> hideIf(tag.isWithin("page"), tag, Hidden.NOTES);
             case "hidden-text" -> cleaning.ask(Hidden.TEXT, tag.get("string-value"));
+            case "data-pilot-member" -> {
+                if (tag.get("display").equals("false")
+                        || tag.get("show-details").equals("false")) cleaning.ask(Hidden.DATA, tag.get("name"));
+            }
+            case "option", "item" -> {
+                boolean chosen =
+                        tag.isOn("current-selected") || tag.get("label").equals(tag.inherited("current-value"));
+                if (tag.isWithin("forms") && !chosen) cleaning.ask(Hidden.TEXT, tag.get("label"));
+            }
             case "hidden-paragraph" -> cleaning.ask(Hidden.TEXT, "");
             case "section" -> hideIf(tag.get("display").matches("none|condition"), tag, Hidden.TEXT);
             case "variable-set", "user-field-get" -> {
@@ -125,7 +138,7 @@ final class HiddenInOpenDocument implements XmlWalk {
 
     @Override
     public void text(Tag tag, String text) {
-        cellHasText = true;
+        if (tag.isWithin("table-cell")) cellText.append(text);
         if (tag.isWithin("header") || tag.isWithin("footer")) margin.append(text);
         String hidden = tag.inherited(HIDDEN_AS);
         String behind = tag.inherited(BEHIND);
@@ -137,21 +150,33 @@ final class HiddenInOpenDocument implements XmlWalk {
         }
     }
 
-    /** A cell's format may print nothing of its value. */
+    /** A cell's format may print nothing of its value, or something else in its place. */
     @Override
     public void end(Tag tag) {
         shapes.end(tag);
-        if (!tag.name().equals("table-cell") || cellHasText) return;
+        if (!tag.name().equals("table-cell")) return;
         String value = tag.get("value") + tag.get("string-value") + tag.get("date-value");
-        if (!value.isBlank() && !value.equals("0")) cleaning.ask(Hidden.TEXT, value);
+        if (value.isBlank() || value.equals("0")) return;
+        boolean masked = cellText.isEmpty()
+                || !withoutSpaces(cellText.toString()).contains(withoutSpaces(tag.get("string-value")))
+                || (!tag.get("value").matches("|1") && cellText.codePoints().noneMatch(Character::isDigit));
+        if (masked) cleaning.ask(Hidden.TEXT, value);
+    }
+
+    private static String withoutSpaces(String text) {
+        return SPACES.matcher(text).replaceAll("");
     }
 
     /** Returns its style. */
     private String startCell(Tag cell) {
         Map.Entry<Integer, Tag> own = columns.floorEntry(column);
         column += cell.number("number-columns-repeated", 1);
-        cellHasText = false;
-        hideIf(cell.name().startsWith("covered") || (own != null && isCollapsed(own.getValue())), cell, Hidden.CELLS);
+        cellText.setLength(0);
+        hideIf(
+                cell.name().startsWith("covered")
+                        || (own != null && !own.getValue().get(HIDDEN_AS).isEmpty()),
+                cell,
+                Hidden.CELLS);
         return own == null || !cell.get("style-name").isEmpty()
                 ? cell.get("style-name")
                 : own.getValue().get("default-cell-style-name");
@@ -178,9 +203,12 @@ final class HiddenInOpenDocument implements XmlWalk {
         if (!behind.startsWith("#") && !tag.get("width").isEmpty() && !tag.isWithin("page"))
             behind = shapes.fillOf(style);
         if (behind.startsWith("#")) tag.attributes().put(BEHIND, behind);
-        // Any other shape or picture may lie behind a shape.
-        else if (!tag.get("width").isEmpty() || tag.name().endsWith("page"))
-            tag.attributes().put(BEHIND, "unknown");
+        // Any other shape or picture may lie behind a shape. Behind a document's frame there is mostly the page.
+        else if ((!tag.get("width").isEmpty()
+                        && (tag.isWithin("page")
+                                || tag.isWithin("master-page")
+                                || !tag.name().equals("frame")))
+                || tag.name().endsWith("page")) tag.attributes().put(BEHIND, "unknown");
     }
 
     private String property(String style, String name) {
@@ -193,9 +221,18 @@ final class HiddenInOpenDocument implements XmlWalk {
         return "";
     }
 
-    private static boolean isCollapsed(Tag rowOrColumn) {
+    /** Whether a conditional format's letters have the colour of their ground. */
+    private boolean blanks(String style) {
+        String behind = property(style, "background-color");
+        return Colours.blend(property(style, "color"), behind.startsWith("#") ? behind : Colours.WHITE);
+    }
+
+    /** Also if it has been dragged down to a millimetre. */
+    private boolean isCollapsed(Tag rowOrColumn) {
+        double size = shapes.sizeOf(rowOrColumn);
         return rowOrColumn.get("visibility").equals("collapse")
-                || rowOrColumn.get("visibility").equals("filter");
+                || rowOrColumn.get("visibility").equals("filter")
+                || (size > 0 && size <= 1);
     }
 
     private static void hideIf(boolean hidden, Tag tag, Hidden kind) {

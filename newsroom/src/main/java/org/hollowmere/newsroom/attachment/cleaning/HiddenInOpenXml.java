@@ -5,6 +5,7 @@ import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.child;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +20,9 @@ final class HiddenInOpenXml implements XmlWalk {
 
     private final Cleaning cleaning;
     private final BitSet blankStyles = new BitSet();
+    private final BitSet blankConditions = new BitSet();
+    private final BitSet masksOfText = new BitSet();
+    private final BitSet masksOfNumbers = new BitSet();
     private final BitSet hiddenColumns = new BitSet();
     private final BitSet filledStyles = new BitSet();
     private final BitSet partlyWhiteStrings = new BitSet();
@@ -64,15 +68,20 @@ final class HiddenInOpenXml implements XmlWalk {
                         && (tag.get("rgb") + tag.get("theme") + tag.get("tint")).matches("(?i)(..)?F{6}|0");
             case "mergeCell" -> askIf(coversValue(tag.get("ref").split(":", -1)), Hidden.CELLS, tag.get("ref"));
             case "col" -> {
-                if (isHidden(tag, "width"))
+                if (isHidden(tag))
                     hiddenColumns.set(tag.number("min", 1), Math.min(tag.number("max", 1), MAX_COLUMNS) + 1);
             }
             case "row" -> {
-                inHiddenRow = isHidden(tag, "ht");
+                inHiddenRow = isHidden(tag);
                 column = 0;
                 row = tag.number("r", row + 1);
             }
-            case "c" -> column = tag.get("r").isEmpty() ? column + 1 : columnOf(tag.get("r"));
+            case "c" -> column = columnAfter(column, tag);
+            case "cfRule" ->
+                askIf(
+                        !tag.get("dxfId").isEmpty() && blankConditions.get(tag.number("dxfId", 0)),
+                        Hidden.TEXT,
+                        tag.inherited("sqref"));
             case "sld" -> askIf(tag.get("show").matches("0|false"), Hidden.SLIDES, "");
             case "cNvPr", "docPr" -> askIf(tag.isOn("hidden"), Hidden.SHAPES, "");
             case "shape", "rect" -> askIf(tag.get("style").contains("visibility:hidden"), Hidden.SHAPES, "");
@@ -113,6 +122,8 @@ final class HiddenInOpenXml implements XmlWalk {
                             && partlyWhiteStrings.get(Integer.parseInt(text.strip())));
             askIf(partlyWhite && !filledStyles.get(Integer.parseInt("0" + style)), Hidden.TEXT, tag.inherited("r"));
             askIf(!style.isEmpty() && blankStyles.get(Integer.parseInt(style)), Hidden.TEXT, tag.inherited("r"));
+            BitSet masks = tag.inherited("t").matches("s|str|inlineStr") ? masksOfText : masksOfNumbers;
+            askIf(masks.get(Integer.parseInt("0" + style)), Hidden.TEXT, tag.inherited("r"));
         } else {
             if (inWhiteRun && tag.isWithin("si")) partlyWhiteStrings.set(strings - 1);
             // The number of its slide is a field, and not a run.
@@ -136,6 +147,11 @@ final class HiddenInOpenXml implements XmlWalk {
                 });
     }
 
+    /** From 1. A cell need not say where it is. */
+    static int columnAfter(int last, Tag cell) {
+        return cell.get("r").isEmpty() ? last + 1 : columnOf(cell.get("r"));
+    }
+
     private static int columnOf(String cell) {
         return Math.min(
                 MAX_COLUMNS,
@@ -144,10 +160,11 @@ final class HiddenInOpenXml implements XmlWalk {
 
     /** A cell looks empty if its format prints nothing, or its letters have the colour of its fill. */
     private void readCellStyles(Element styles) {
-        List<String> blankFormats = listed(styles, "numFmts").stream()
-                .filter(format -> attribute(format, "formatCode").matches("[;\" ]+"))
-                .map(format -> attribute(format, "numFmtId"))
-                .toList();
+        var formats = new HashMap<String, String>();
+        for (Element format : listed(styles, "numFmts"))
+            formats.put(attribute(format, "numFmtId"), attribute(format, "formatCode"));
+        List<Element> conditions = listed(styles, "dxfs");
+        for (int i = 0; i < conditions.size(); i++) blankConditions.set(i, blanks(conditions.get(i)));
         List<String> letters = listed(styles, "fonts").stream()
                 .map(font -> child(font, "color").map(HiddenInOpenXml::colour).orElse("000000"))
                 .toList();
@@ -165,15 +182,51 @@ final class HiddenInOpenXml implements XmlWalk {
         for (Element style : listed(styles, "cellXfs")) {
             int font = Integer.parseInt("0" + attribute(style, "fontId"));
             int fill = Integer.parseInt("0" + attribute(style, "fillId"));
+            String format = formats.getOrDefault(attribute(style, "numFmtId"), "General");
+            masksOfText.set(number, masksText(format));
+            masksOfNumbers.set(number, masksNumbers(format));
             filledStyles.set(number, fill < fills.size() && !fills.get(fill).equalsIgnoreCase("FFFFFF"));
             blankStyles.set(
                     number++,
-                    blankFormats.contains(attribute(style, "numFmtId"))
+                    format.matches("[;\" ]+")
                             || (font < tiny.size() && tiny.get(font))
                             || (font < letters.size()
                                     && fill < fills.size()
                                     && Colours.blend(letters.get(font), fills.get(fill))));
         }
+    }
+
+    /** Whether a conditional format does so. */
+    private static boolean blanks(Element format) {
+        String code =
+                child(format, "numFmt").map(own -> attribute(own, "formatCode")).orElse("General");
+        return masksText(code)
+                || masksNumbers(code)
+                || Colours.blend(
+                        child(format, "font", "color")
+                                .map(HiddenInOpenXml::colour)
+                                .orElse(Colours.BLACK),
+                        child(format, "fill", "patternFill", "bgColor")
+                                .map(HiddenInOpenXml::colour)
+                                .orElse(Colours.WHITE));
+    }
+
+    /** A format's fourth section is for text, which an @ stands for. */
+    private static boolean masksText(String format) {
+        String[] sections = sectionsOf(format);
+        return sections.length > 3 && !sections[3].matches("(?i).*(@|general).*");
+    }
+
+    private static boolean masksNumbers(String format) {
+        return !format.isEmpty()
+                && !format.contains("TRUE")
+                && !sectionsOf(format)[0].matches("(?i).*([0#?@dmyhs]|general).*");
+    }
+
+    /** Without what they print whatever the value is. */
+    private static String[] sectionsOf(String format) {
+        return format.replaceAll("\"[^\"]*\"|[\\\\_*].|\\[(?![hms]+])[^]]*]", "")
+                .split(";", -1);
     }
 
     private static String colour(Element colour) {
@@ -196,8 +249,11 @@ final class HiddenInOpenXml implements XmlWalk {
         return units.matches("-?\\d+") ? Double.parseDouble(units) : 0;
     }
 
-    private static boolean isHidden(Tag tag, String size) {
-        return tag.isOn("hidden") || tag.get(size).equals("0");
+    /** Also a column that is narrower than a digit, and a row of under three points. */
+    private static boolean isHidden(Tag tag) {
+        return tag.isOn("hidden")
+                || tag.get("width").matches("0(\\.\\d+)?")
+                || tag.get("ht").matches("[0-2](\\.\\d+)?");
     }
 
     private static boolean anyPositive(Tag tag, String... edges) {

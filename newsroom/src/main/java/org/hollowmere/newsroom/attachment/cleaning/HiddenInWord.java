@@ -17,6 +17,27 @@ import org.w3c.dom.Element;
 final class HiddenInWord {
     private static final int MAX_STYLES = 20;
 
+    /** The highlights whose colours have other names on the web. */
+    private static final Map<String, String> PENS = Map.of(
+            "green",
+            "lime",
+            "darkBlue",
+            "navy",
+            "darkCyan",
+            "teal",
+            "darkGreen",
+            "green",
+            "darkMagenta",
+            "purple",
+            "darkRed",
+            "maroon",
+            "darkYellow",
+            "olive",
+            "darkGray",
+            "gray",
+            "lightGray",
+            "silver");
+
     private final Map<String, Element> styles = new HashMap<>();
     private final Cleaning cleaning;
 
@@ -42,12 +63,11 @@ final class HiddenInWord {
             String colour = first(formats, "rPr", "color", "val").orElse("auto");
             String highlight = first(formats, "rPr", "highlight", "val").orElse("none");
             // On dark shading the automatic colour is white, but not under a highlight.
-            boolean blends = switch (highlight) {
-                case "black" -> colour.matches("auto|000000");
-                case "white" -> Colours.blend(colour, Colours.WHITE);
-                case "none" -> !colour.equals("auto") && Colours.blend(colour, shading(run, formats, page));
-                default -> false;
-            };
+            boolean blends = highlight.equals("none")
+                    ? !colour.equals("auto") && Colours.blend(colour, shading(run, formats, page))
+                    : Colours.blend(
+                            colour.equals("auto") ? Colours.BLACK : colour,
+                            Colours.ofCss(PENS.getOrDefault(highlight, highlight)));
             boolean tiny = first(formats, "rPr", "sz", "val")
                     .filter(halfPoints -> halfPoints.matches("[0-4]"))
                     .isPresent();
@@ -56,15 +76,23 @@ final class HiddenInWord {
     }
 
     /** Empty if a shape or a table's style may supply it. */
-    private static String shading(Element run, List<Element> formats, String page) {
+    private String shading(Element run, List<Element> formats, String page) {
+        var ofTable = new ArrayList<Element>();
+        ancestor(run, "tbl").ifPresent(table -> addWithStyles(table, child(table, "tblPr", "tblStyle"), ofTable));
         boolean unknown = ancestor(run, "txbxContent").isPresent()
-                || ancestor(run, "tbl")
-                        .flatMap(table -> child(table, "tblPr", "tblStyle"))
-                        .isPresent();
+                || ofTable.stream()
+                        .skip(1)
+                        .flatMap(style -> all(style, "shd").stream())
+                        .anyMatch(own -> !attribute(own, "fill").matches("auto|FFFFFF|"));
+        var cells = new ArrayList<Element>();
+        for (var cell = ancestor(run, "tc"); cell.isPresent(); cell = ancestor(cell.get(), "tc")) cells.add(cell.get());
         return fill(formats, "rPr")
                 .or(() -> fill(formats, "pPr"))
-                .or(() -> fill(ancestor(run, "tc").stream().toList(), "tcPr"))
-                .or(() -> ancestor(run, "wsp").map(shape -> new DrawingColours().fillOf(shape)))
+                .or(() -> fill(cells, "tcPr"))
+                .or(() -> fill(ofTable, "tblPr"))
+                .or(() -> ancestor(run, "wsp")
+                        .map(shape -> new DrawingColours().fillOf(shape))
+                        .map(own -> own.isEmpty() ? page : own))
                 .orElse(unknown ? "" : page);
     }
 

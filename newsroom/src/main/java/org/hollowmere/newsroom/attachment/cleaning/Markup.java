@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.xml.namespace.QName;
@@ -46,10 +47,7 @@ final class Markup {
     /** Without their tags, the words of one would run into the next one's. */
     private static final String OTHER_BLOCKS =
             "section, article, header, footer, main, nav, aside, address, center, figure,"
-                    + " figcaption, form, fieldset, legend, details, summary, dialog, hgroup, menu";
-
-    private static final Pattern TRANSPARENT =
-            Pattern.compile("(?<!stroke-|stop-|flood-)(opacity|font-size)[:=]\\s*0*\\.?0+(?![.\\d])");
+                    + " figcaption, form, fieldset, legend, details, summary, dialog, hgroup, menu, search, dir";
 
     private Markup() {}
 
@@ -85,24 +83,9 @@ final class Markup {
         return Copy.of("svg", copy);
     }
 
-    /** Finds its maker among its metadata, and the words that it has and may not draw. */
     private static void inspectSvg(byte[] file, Cleaning cleaning) throws IOException {
-        var search = new XmlWalk() {
-            @Override
-            public void start(Tag tag) {
-                boolean unseen = tag.name().matches("defs|symbol")
-                        || TRANSPARENT.matcher(tag.attributes().toString()).find();
-                if (unseen) tag.attributes().put("not drawn", "true");
-            }
-
-            @Override
-            public void text(Tag tag, String text) {
-                if (tag.isWithin("creator")) cleaning.add("author", text);
-                if (tag.isWithin("text") && !tag.inherited("not drawn").isEmpty()) cleaning.ask(Hidden.TEXT, text);
-            }
-        };
         try {
-            search.walk(file);
+            new HiddenInSvg(cleaning).walk(file);
         } catch (XMLStreamException e) {
             throw new IOException("XML is malformed", e);
         }
@@ -115,16 +98,20 @@ final class Markup {
         if (!page.select("[href]:not([href^=#]), [src]").isEmpty()) throw new HeldBack(Verdict.LINK_REMAINS);
         Element unknown = page.selectFirst(NOT_PLAIN);
         if (unknown != null) throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_element", unknown.tagName());
-        Optional<String> style = PageStyles.firstThatMatters(page);
+        List<PageRule> rules = PageRule.allOf(page);
+        Optional<String> style = PageStyles.firstThatMatters(page, rules);
         if (style.isPresent()) throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_style", style.get());
-        page.select("title").remove();
+        page.select("title, rp").remove();
         page.select(OTHER_BLOCKS).tagName("div");
+        page.select("xmp, listing, plaintext").tagName("pre");
+        PageLayout.spellOut(page, rules);
         cleaning.note("file_page");
         Safelist shown = Safelist.none()
                 .addTags("h1 h2 h3 h4 h5 h6 p div br hr pre blockquote b i u s strike del ins em strong sub sup code"
                         .split(" "))
-                .addTags("ul ol li dl dt dd table caption thead tbody tfoot tr th td".split(" "))
-                .addAttributes(":all", "colspan", "rowspan", "start", "dir")
+                .addTags("ul ol li dl dt dd table caption thead tbody tfoot tr th td q span small mark ruby rt"
+                        .split(" "))
+                .addAttributes(":all", "colspan", "rowspan", "start", "dir", "style")
                 .addAttributes("ol", "type", "reversed")
                 .addAttributes("li", "value");
         Document copy = new Cleaner(shown).clean(page);

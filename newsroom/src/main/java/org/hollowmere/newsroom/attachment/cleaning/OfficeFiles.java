@@ -148,6 +148,10 @@ final class OfficeFiles {
         if (own != null) HiddenInOpenDocument.find(copy, own.hasOnePage(), cleaning);
         else HiddenInOpenXml.find(copy, cleaning);
         OpenXmlShapes.find(copy, part -> relationshipsOf(part).values(), cleaning);
+        UnshownWords.find(copy, cleaning);
+        boolean isWorkbook = copy.containsKey("xl/workbook.xml")
+                || new String(original.getOrDefault("mimetype", new byte[0]), UTF_8).contains("spreadsheet");
+        ChartData.find(copy, isWorkbook, cleaning);
         for (String id : stories.headersOfAbsentPages()) {
             byte[] header = copy.get(relationshipsOf("word/document.xml").getOrDefault(id, ""));
             String words = header == null

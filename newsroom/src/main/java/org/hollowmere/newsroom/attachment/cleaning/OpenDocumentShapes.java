@@ -33,6 +33,7 @@ final class OpenDocumentShapes {
     private final IdentityHashMap<Master, Boolean> shown = new IdentityHashMap<>();
 
     private final List<Slide.Words> words = new ArrayList<>();
+    private final OpenDocumentSheet grid = new OpenDocumentSheet(this::sizeOf);
     private @Nullable Master master;
     private @Nullable Slide slide;
 
@@ -50,6 +51,7 @@ final class OpenDocumentShapes {
     }
 
     void start(Tag tag) {
+        if (depth == 0) grid.start(tag);
         switch (tag.name()) {
             case "page-layout-properties" ->
                 pages.put(
@@ -92,6 +94,7 @@ final class OpenDocumentShapes {
     }
 
     void text(Tag tag, String text, String colour) {
+        if (depth == 0) grid.onText(tag);
         // The cells of a table have fills of their own.
         if (depth > 0) words.add(new Slide.Words(text, tag.isWithin("table") ? "" : colour));
     }
@@ -102,6 +105,7 @@ final class OpenDocumentShapes {
                 if (!isShown) own.shapes.forEach(shape -> shape.askAbout(Hidden.SHAPES, cleaning));
             });
         }
+        if (tag.isBelow("spreadsheet") && grid.hasCoveredValue()) cleaning.ask(Hidden.OVERLAID, "");
         if (depth == 0 || --depth > 0) return;
         var shape = new Slide.Shape(placeOf(tag), fillOf(tag), isPicture || isObject, List.copyOf(words));
         words.clear();
@@ -111,9 +115,19 @@ final class OpenDocumentShapes {
             if (!isPlaceholder) master.shapes.add(shape);
         } else if (slide != null && tag.isWithin("page")) {
             slide.addInFront(shape);
-        } else if (tag.isWithin("body") && mayCover(tag, shape)) {
-            cleaning.ask(Hidden.OVERLAID, "");
+        } else if (tag.isWithin("body")
+                && isInFront(tag)
+                && (shape.isPicture() || !shape.fill().isEmpty())) {
+            if (tag.isWithin("spreadsheet") ? isPatch(tag, shape) : hasTextUnder(tag))
+                cleaning.ask(Hidden.OVERLAID, "");
+            else grid.addCover(shape.place(), tag.isWithin("table-row"));
         }
+    }
+
+    /** A row's height or a column's width, in millimetres. Zero if it is not given. */
+    double sizeOf(Tag rowOrColumn) {
+        return millimetres(property.apply(
+                rowOrColumn.get("style-name"), rowOrColumn.name().equals("table-row") ? "row-height" : "column-width"));
     }
 
     /** One of {@link Colours}, or empty if what is behind shows through. */
@@ -139,16 +153,19 @@ final class OpenDocumentShapes {
         return property.apply(style, "fill").isEmpty() || fillOf(style).isEmpty() ? otherwise : fillOf(style);
     }
 
-    /** What lies under it is known only once the page is laid out, unless the text keeps clear of it. */
-    private boolean mayCover(Tag tag, Slide.Shape shape) {
-        String style = tag.get("style-name");
-        if (property.apply(style, "run-through").equals("background") || tag.isOn("table-background")) return false;
-        if (!tag.isWithin("spreadsheet")) {
-            String wrap = property.apply(style, "wrap");
-            boolean runsThrough = wrap.isEmpty() ? !tag.name().equals("frame") : wrap.equals("run-through");
-            if (!runsThrough || tag.inherited("anchor-type").equals("as-char")) return false;
-            if (shape.isPicture() && !shape.fill().isEmpty()) return true;
-        }
+    private boolean isInFront(Tag tag) {
+        return !property.apply(tag.get("style-name"), "run-through").equals("background")
+                && !tag.isOn("table-background");
+    }
+
+    /** That is known only once the page is laid out, so it is taken to, unless the text keeps clear of it. */
+    private boolean hasTextUnder(Tag tag) {
+        String wrap = property.apply(tag.get("style-name"), "wrap");
+        boolean runsThrough = wrap.isEmpty() ? !tag.name().equals("frame") : wrap.equals("run-through");
+        return runsThrough && !tag.inherited("anchor-type").equals("as-char");
+    }
+
+    private static boolean isPatch(Tag tag, Slide.Shape shape) {
         boolean isRectangle = tag.name().matches("rect|frame")
                 || tag.get(OUTLINE).matches("(round-)?rectangle|ooxml-(rect|roundRect)");
         return !shape.isPicture() && Hidden.isPatch(isRectangle, shape.fill());

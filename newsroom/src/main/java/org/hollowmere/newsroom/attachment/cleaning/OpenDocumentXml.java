@@ -23,6 +23,7 @@ final class OpenDocumentXml implements PartRules {
             "font-face-src",
             "script",
             "content-validations",
+            "filter",
             "table-source",
             "cell-range-source",
             "section-source");
@@ -72,6 +73,8 @@ final class OpenDocumentXml implements PartRules {
         lastAtDepth.remove(depth + 1);
         inTitle = name.equals("title");
         if (UNSEEN_ELEMENTS.contains(name)) return Action.DROP;
+        // The entries of a content control, whose text is the one that was chosen.
+        if (name.equals("list-item") && String.valueOf(xml.getNamespaceURI()).contains(":loext:")) return Action.DROP;
         if (name.equals("binary-data")) throw new HeldBack(Verdict.UNKNOWN_PART, "office:binary-data");
         if (DECLARATIONS.contains(name)) return keptIf(isUsed(xml));
         if (name.equals("master-page")) return isUsed(xml) ? Action.KEEP : Action.EMPTY;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.w3c.dom.Element;
 
 /** Finds what shapes and pictures hide in the copy of an Office Open XML file. */
@@ -43,7 +44,8 @@ final class OpenXmlShapes {
         this.cleaning = cleaning;
     }
 
-    static void find(Map<String, byte[]> copy, Relationships relationships, Cleaning cleaning) throws IOException {
+    static void find(Map<String, byte[]> copy, Relationships relationships, Cleaning cleaning)
+            throws IOException, XMLStreamException {
         var search = new OpenXmlShapes(copy, relationships, cleaning);
         byte[] presentation = copy.get("ppt/presentation.xml");
         if (presentation != null) search.page.setRect(rectangle(XmlTree.parse(presentation), "", "sldSz"));
@@ -51,6 +53,7 @@ final class OpenXmlShapes {
             String name = part.getKey();
             if (name.matches("ppt/slides/[^/]*\\.xml")) search.searchSlide(name, XmlTree.parse(part.getValue()));
             if (name.matches("xl/drawings/[^/]*\\.xml")) search.searchPatches(XmlTree.parse(part.getValue()));
+            if (name.matches("xl/worksheets/[^/]*\\.xml")) search.searchSheet(name, part.getValue());
             if (name.matches("word/document\\d*\\.xml")) search.searchText(XmlTree.parse(part.getValue()));
         }
         search.shown.forEach((part, isShown) -> {
@@ -63,9 +66,26 @@ final class OpenXmlShapes {
         for (Element anchor : all(story, "anchor")) {
             if (child(anchor, "wrapNone").isEmpty()
                     || attribute(anchor, "behindDoc").matches("1|true")) continue;
-            if (!all(anchor, "pic").isEmpty()) cleaning.ask(Hidden.OVERLAID, "");
-            searchPatches(anchor);
+            if (isOpaque(anchor)) cleaning.ask(Hidden.OVERLAID, "");
         }
+    }
+
+    private void searchSheet(String name, byte[] part) throws IOException, XMLStreamException {
+        for (String listed : relationships.of(name)) {
+            byte[] drawing = copy.get(listed);
+            if (drawing == null || !listed.matches("xl/drawings/[^/]*\\.xml")) continue;
+            var sheet = new OpenXmlSheet();
+            sheet.walk(part);
+            for (Element anchor : all(XmlTree.parse(drawing), "twoCellAnchor", "oneCellAnchor", "absoluteAnchor")) {
+                if (isOpaque(anchor) && sheet.hasValueUnder(anchor)) cleaning.ask(Hidden.OVERLAID, "");
+            }
+        }
+    }
+
+    private boolean isOpaque(Element anchor) {
+        return !all(anchor, "pic", "chart").isEmpty()
+                || all(anchor, "sp", "wsp").stream()
+                        .anyMatch(shape -> !colours.fillOf(shape).isEmpty());
     }
 
     private void searchPatches(Element drawing) {
@@ -215,7 +235,7 @@ final class OpenXmlShapes {
         return transform;
     }
 
-    private static Rectangle2D rectangle(Element transform, String corner, String size) {
+    static Rectangle2D rectangle(Element transform, String corner, String size) {
         return new Rectangle2D.Double(
                 length(transform, corner, "x"),
                 length(transform, corner, "y"),

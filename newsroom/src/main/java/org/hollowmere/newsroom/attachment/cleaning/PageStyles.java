@@ -1,10 +1,12 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Locale;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
@@ -14,63 +16,84 @@ import org.jsoup.nodes.Element;
  * must be known not to.
  */
 final class PageStyles {
-    private static final Pattern BLOCK = Pattern.compile("\\{([^{}]*+)}");
-
     private static final Pattern HARMLESS = Pattern.compile("(font-(family|weight|style|variant|stretch)|border[\\w-]*"
             + "|(text|vertical)-align|(min-|max-)?(width|height)|line-height|(page-)?break-\\w+|size|direction|white-space"
             + "|orphans|widows|cursor|box-(sizing|shadow)|word-(wrap|break)|overflow-wrap|table-layout|empty-cells|clear|gap"
             + "|text-transform|tab-\\w+|page|panose-1|so-language|mso-(?!hide)[\\w-]+|--[\\w-]+):.*"
             + "|((margin|padding)[\\w-]*|text-indent|(letter|word)-spacing):(?!.*-[1-9]\\d).*"
-            + "|(color|background(-color)?):(#\\w{3}|#\\w{6}|[a-z]+|rgb\\([\\d, ]+\\))"
+            + "|(color|bgcolor|background(-color)?):(#\\w{3}|#\\w{6}|[a-z]+|rgb\\([\\d, ]+\\))"
             + "|font(-size)?:(?!([^/]* )?(0*\\.?0+[a-z%]*|[0-3]?(\\.\\d+)?p[xt])([ /]|$)).*"
             + "|text-decoration(-line)?:(none|underline)|display:(block|inline(-block)?|table[\\w-]*|flex|grid)"
             + "|visibility:visible|opacity:1|overflow(-[xy])?:(visible|auto|scroll)|float:(left|right|none)"
             + "|position:(static|relative)|list-style(-type)?:(disc|circle|square|decimal)");
 
-    private static final Pattern WHITE = Pattern.compile("white|#f{3}|#f{6}|rgb\\(255,255,255\\)");
-    private static final Pattern BLACK = Pattern.compile("black|windowtext|#0{3}|#0{6}|rgb\\(0,0,0\\)");
+    private static final String LETTERS = "color";
+    private static final String GROUND = "background(-color)?";
 
     // Those that are given without the other, and so may meet any other.
-    private final Set<String> letters = new HashSet<>(Set.of("black"));
-    private final Set<String> backgrounds = new HashSet<>(Set.of("white", "transparent"));
+    private final Set<String> letters = new HashSet<>(Set.of(Colours.BLACK));
+    private final Set<String> backgrounds = new HashSet<>(Set.of(Colours.WHITE));
 
     private PageStyles() {}
 
     /** The first style without which the page might say something else. */
-    static Optional<String> firstThatMatters(Document page) {
-        var blocks = new ArrayList<>(page.select("[style]").eachAttr("style"));
-        BLOCK.matcher(page.select("style").html()).results().forEach(block -> blocks.add(block.group(1)));
-        for (Element old : page.select("[color]")) {
-            Element behind = old.closest("[bgcolor]");
-            blocks.add("color:" + old.attr("color") + (behind == null ? "" : ";background:" + behind.attr("bgcolor")));
-        }
+    static Optional<String> firstThatMatters(Document page, List<PageRule> rules) {
         var styles = new PageStyles();
-        return blocks.stream().flatMap(block -> styles.judge(block).stream()).findFirst();
+        return rules.stream()
+                .flatMap(rule -> styles.judge(rule).stream())
+                .findFirst()
+                .or(() -> firstThatBlends(page, rules));
     }
 
-    private Optional<String> judge(String block) {
-        String colour = "";
-        String behind = "";
-        for (String written : block.toLowerCase(Locale.ROOT).split(";", -1)) {
-            String style = written.replace("!important", "")
-                    .strip()
-                    .replaceAll("\\s+", " ")
-                    .replaceFirst(" ?: ?", ":");
-            if (!style.isEmpty() && !HARMLESS.matcher(style).matches()) return Optional.of(style);
-            if (style.startsWith("color:")) colour = colourOf(style);
-            if (style.startsWith("background") && !style.matches(".*:(none|transparent)")) behind = colourOf(style);
-        }
+    private Optional<String> judge(PageRule rule) {
+        Optional<String> unknown = rule.styles().stream()
+                .filter(HARMLESS.asMatchPredicate().negate())
+                .findFirst();
+        if (unknown.isPresent() || !rule.value("bgcolor").isEmpty()) return unknown;
+        String colour = colourOf(rule, LETTERS);
+        String behind = colourOf(rule, GROUND);
         if (behind.isEmpty() && !colour.isEmpty()) letters.add(colour);
         if (colour.isEmpty() && !behind.isEmpty()) backgrounds.add(behind);
-        boolean blends = (!colour.isEmpty() && colour.equals(behind))
-                || (behind.isEmpty() && backgrounds.contains(colour))
-                || (colour.isEmpty() && letters.contains(behind));
-        return blends ? Optional.of(block.replaceAll("\\s+", " ")) : Optional.empty();
+        boolean blends = rule.value(LETTERS).equals("transparent")
+                || rule.value(GROUND).equals("currentcolor")
+                || (!(colour + behind).isEmpty()
+                        && anyBlend(
+                                colour.isEmpty() ? letters : Set.of(colour),
+                                behind.isEmpty() ? backgrounds : Set.of(behind)));
+        return blends ? Optional.of(rule.describe()) : Optional.empty();
     }
 
-    private static String colourOf(String style) {
-        String colour = style.substring(style.indexOf(':') + 1).replace(" ", "");
-        if (WHITE.matcher(colour).matches()) return "white";
-        return BLACK.matcher(colour).matches() ? "black" : colour;
+    /** Words may have their colour from one rule, and their ground from another. */
+    private static Optional<String> firstThatBlends(Document page, List<PageRule> rules) {
+        Map<Element, Set<String>> letters = inherit(page, rules, LETTERS, Colours.BLACK);
+        Map<Element, Set<String>> grounds = inherit(page, rules, GROUND + "|bgcolor", Colours.WHITE);
+        for (Element element : page.body().getAllElements()) {
+            Set<String> behind = grounds.getOrDefault(element, Set.of());
+            if (!element.ownText().isBlank() && anyBlend(letters.getOrDefault(element, Set.of()), behind))
+                return Optional.of("background:" + String.join(" ", behind));
+        }
+        return Optional.empty();
+    }
+
+    /** The colours that each element may have. */
+    private static Map<Element, Set<String>> inherit(Document page, List<PageRule> rules, String name, String usual) {
+        var colours = new HashMap<Element, Set<String>>();
+        for (PageRule rule : rules) {
+            String colour = colourOf(rule, name);
+            if (colour.isEmpty()) continue;
+            for (Element element : rule.elements().orElse(List.of()))
+                colours.computeIfAbsent(element, _ -> new TreeSet<>()).add(colour);
+        }
+        for (Element element : page.getAllElements())
+            colours.putIfAbsent(element, colours.getOrDefault(element.parent(), Set.of(usual)));
+        return colours;
+    }
+
+    private static boolean anyBlend(Set<String> letters, Set<String> grounds) {
+        return letters.stream().anyMatch(colour -> grounds.stream().anyMatch(ground -> Colours.blend(colour, ground)));
+    }
+
+    private static String colourOf(PageRule rule, String name) {
+        return Colours.ofCss(rule.value(name));
     }
 }

@@ -21,6 +21,7 @@ import org.apache.pdfbox.cos.COSName;
 import org.apache.pdfbox.cos.COSNumber;
 import org.apache.pdfbox.cos.COSObjectKey;
 import org.apache.pdfbox.cos.COSStream;
+import org.apache.pdfbox.cos.COSString;
 import org.apache.pdfbox.pdmodel.PDDocument;
 import org.apache.pdfbox.pdmodel.PDPage;
 import org.apache.pdfbox.pdmodel.common.PDRectangle;
@@ -36,6 +37,7 @@ import org.apache.pdfbox.pdmodel.interactive.annotation.PDAnnotationLink;
 import org.apache.pdfbox.pdmodel.interactive.annotation.PDAnnotationWidget;
 import org.apache.pdfbox.pdmodel.interactive.form.PDAcroForm;
 import org.apache.pdfbox.pdmodel.interactive.form.PDField;
+import org.apache.pdfbox.pdmodel.interactive.form.PDTextField;
 import org.apache.pdfbox.pdmodel.interactive.form.PDVariableText;
 import org.apache.pdfbox.rendering.ImageType;
 import org.apache.pdfbox.rendering.PDFRenderer;
@@ -60,6 +62,9 @@ final class StrictRenderer extends PDFRenderer {
     private static final double MIN_SCREEN_PIXELS = 1e6;
 
     private static final double MAX_SCREEN_PIXELS = 15e6;
+
+    private static final int PUSH_BUTTON = 1 << 16;
+    private static final int MAX_FIELD_DEPTH = 100;
 
     private final SubstituteFonts substitutes = new SubstituteFonts();
     private final Map<PDFont, BitSet> checked = new HashMap<>();
@@ -143,6 +148,9 @@ final class StrictRenderer extends PDFRenderer {
             if (!(field instanceof PDVariableText) || field.getValueAsString().matches("|\\[]")) continue;
             boolean drawn = field.getWidgets().stream().allMatch(widget -> widget.getNormalAppearanceStream() != null);
             if (drawn && !form.getNeedAppearances()) continue;
+            if (field instanceof PDTextField text && text.isPassword())
+                field.getCOSObject()
+                        .setString(COSName.V, "*".repeat(text.getValue().length()));
             try {
                 form.refreshAppearances(List.of(field));
             } catch (IOException | IllegalArgumentException _) {
@@ -236,14 +244,53 @@ final class StrictRenderer extends PDFRenderer {
             if (link && mark.getAppearance() == null) return;
             super.showAnnotation(mark);
             if (mark.getNormalAppearanceStream() != null) return;
-            // An empty field, or a box that is not ticked, shows nothing unless it has a background.
-            boolean blank = mark instanceof PDAnnotationWidget && !hasDarkBackground(mark.getCOSObject());
-            if (!blank) throw new HeldBack(Verdict.MAY_UNCOVER);
+            if (!(mark instanceof PDAnnotationWidget)) throw new HeldBack(Verdict.MAY_UNCOVER);
+            if (showsSign(mark.getCOSObject())) throw new HeldBack(Verdict.NOT_DRAWN);
+            drawBackground(mark);
         }
 
-        private static boolean hasDarkBackground(COSDictionary widget) {
-            if (!(widget.getObjectFromPath("MK/BG") instanceof COSArray colour) || colour.size() == 0) return false;
-            return colourOf(colour).getGreen() < 128;
+        /** Whether it is a box that is ticked, or a button with a caption. */
+        private static boolean showsSign(COSDictionary widget) {
+            if (!COSName.BTN.equals(ofField(widget, COSName.FT))) return false;
+            if (ofField(widget, COSName.FF) instanceof COSNumber flags && (flags.intValue() & PUSH_BUTTON) != 0)
+                return widget.getObjectFromPath("MK/CA") != null;
+            // Each of a group's buttons has a state of its own, and all have the group's value.
+            COSBase value =
+                    widget.containsKey(COSName.AS) ? widget.getDictionaryObject(COSName.V) : ofField(widget, COSName.V);
+            return isOn(widget.getDictionaryObject(COSName.AS)) || isOn(value);
+        }
+
+        private static boolean isOn(@Nullable COSBase state) {
+            return (state instanceof COSName name && !name.getName().matches("|Off"))
+                    || (state instanceof COSString text && !text.getString().matches("|/?Off"));
+        }
+
+        private static @Nullable COSBase ofField(COSDictionary widget, COSName key) {
+            COSDictionary field = widget;
+            for (int depth = 0; field != null && depth < MAX_FIELD_DEPTH; depth++) {
+                if (field.containsKey(key)) return field.getDictionaryObject(key);
+                field = field.getCOSDictionary(COSName.PARENT);
+            }
+            return null;
+        }
+
+        /** Of a field that shows nothing else. It covers whatever the page has there. */
+        private void drawBackground(PDAnnotation field) {
+            if (!(field.getCOSObject().getObjectFromPath("MK/BG") instanceof COSArray colour) || colour.size() == 0)
+                return;
+            if (colourOf(colour).getGreen() < 128) throw new HeldBack(Verdict.MAY_UNCOVER);
+            Graphics2D canvas = canvasIn(colourOf(colour));
+            canvas.fill(field.getRectangle().toGeneralPath());
+            canvas.dispose();
+            if (field.getCOSObject().getObjectFromPath("MK/BC") != null) drawBorder(field);
+        }
+
+        private Graphics2D canvasIn(Color colour) {
+            var canvas = (Graphics2D) getGraphics().create();
+            canvas.setClip(null);
+            canvas.setPaintMode();
+            canvas.setColor(colour);
+            return canvas;
         }
 
         /** Viewers do not keep a border within its link or box, as PDFBox would, so a wide one is a cover. */
@@ -257,10 +304,7 @@ final class StrictRenderer extends PDFRenderer {
             }
             if (width <= 0) return;
             PDRectangle box = mark.getRectangle();
-            var canvas = (Graphics2D) getGraphics().create();
-            canvas.setClip(null);
-            canvas.setPaintMode();
-            canvas.setColor(
+            Graphics2D canvas = canvasIn(
                     entries.getDictionaryObject(COSName.C) instanceof COSArray colour ? colourOf(colour) : Color.BLACK);
             canvas.setStroke(new BasicStroke(width));
             canvas.draw(

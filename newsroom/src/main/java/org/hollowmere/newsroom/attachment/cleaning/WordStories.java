@@ -10,6 +10,7 @@ import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.remove;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -91,6 +92,16 @@ final class WordStories {
     }
 
     private static void removeUnchosenEntries(Element story) {
+        for (Element field : all(story, "textInput")) child(field, "default").ifPresent(XmlTree::remove);
+        for (Element list : all(story, "ddList")) {
+            String chosen = child(list, "result")
+                    .or(() -> child(list, "default"))
+                    .map(own -> attribute(own, "val"))
+                    .orElse("0");
+            List<Element> entries = all(list, "listEntry");
+            for (int i = 0; i < entries.size(); i++) if (!chosen.equals(Integer.toString(i))) remove(entries.get(i));
+            all(list, "result", "default").forEach(XmlTree::remove);
+        }
         for (Element list : all(story, "dropDownList", "comboBox")) {
             String shown = XmlTree.ancestor(list, "sdt")
                     .map(Element::getTextContent)

@@ -20,17 +20,26 @@ public final class CleanFiles {
         var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         for (String line = lines.readLine(); line != null; line = lines.readLine()) {
             String[] paths = line.split("\t", -1);
-            var cleaning = new Cleaning(new Scratch(UUID.randomUUID()));
-            try {
-                Copy copy = cleaning.cleanAndSearch(Original.of(Files.readAllBytes(Path.of(paths[0]))));
-                Files.write(Path.of(paths[1]), copy.bytes());
-                System.out.println(cleaning.verdict() + " " + cleaning.outcome());
-            } catch (IOException | RuntimeException e) {
-                if (!(e instanceof HeldBack)) e.printStackTrace();
-                System.out.println(HeldBack.by(e).verdict + " " + HeldBack.by(e).outcome);
-            } finally {
-                cleaning.scratch.remove();
-            }
+            Result result = clean(Files.readAllBytes(Path.of(paths[0])));
+            if (result.copy.length > 0) Files.write(Path.of(paths[1]), result.copy);
+            System.out.println(result.verdict + " " + result.outcome);
+        }
+    }
+
+    /** The copy has no bytes if none was made. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Result(Verdict verdict, String outcome, byte[] copy) {}
+
+    public static Result clean(byte[] file) {
+        var cleaning = new Cleaning(new Scratch(UUID.randomUUID()));
+        try {
+            Copy copy = cleaning.cleanAndSearch(Original.of(file));
+            return new Result(cleaning.verdict(), cleaning.outcome(), copy.bytes());
+        } catch (IOException | RuntimeException e) {
+            if (!(e instanceof HeldBack)) e.printStackTrace();
+            return new Result(HeldBack.by(e).verdict, HeldBack.by(e).outcome, new byte[0]);
+        } finally {
+            cleaning.scratch.remove();
         }
     }
 }

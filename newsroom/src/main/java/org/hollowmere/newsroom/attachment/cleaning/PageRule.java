@@ -1,0 +1,74 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jsoup.nodes.Document;
+import org.jsoup.nodes.Element;
+import org.jsoup.select.Selector;
+
+/**
+ * Styles of a web page, from a style sheet or from attributes, and where they may apply. No cascade is worked out.
+ *
+ * @param styles each as {@code name:value}, in small letters
+ * @param elements absent if its selector is not understood
+ */
+record PageRule(List<String> styles, Optional<List<Element>> elements) {
+    private static final Pattern RULE = Pattern.compile("(?<![^{};])([^{};]*+)\\{([^{}]*+)}");
+    private static final Pattern NOT_SELECTING =
+            Pattern.compile("(?s)/\\*.*?(\\*/|$)|<!--|-->|:(hover|focus|active|visited|link)(?![\\w-])");
+
+    static List<PageRule> allOf(Document page) {
+        var rules = new ArrayList<PageRule>();
+        for (Element own : page.select("[style]")) rules.add(of(own.attr("style"), Optional.of(List.of(own))));
+        RULE.matcher(page.select("style").html())
+                .results()
+                .forEach(rule -> rules.add(of(rule.group(2), select(rule.group(1), page))));
+        for (Element old : page.select("[color], [bgcolor], body[text]")) {
+            Element behind = old.closest("[bgcolor]");
+            String letters =
+                    old.hasAttr("color") ? old.attr("color") : page.body().attr("text");
+            String block = (letters.isEmpty() ? "" : "color:" + letters)
+                    + (behind == null ? "" : ";bgcolor:" + behind.attr("bgcolor"));
+            rules.add(of(block.replaceAll(":(\\p{XDigit}{6})\\b", ":#$1"), Optional.of(List.of(old))));
+        }
+        return rules;
+    }
+
+    /** Of the last style whose name matches. Empty if there is none. */
+    String value(String name) {
+        return styles.reversed().stream()
+                .filter(style -> style.matches("(" + name + "):.*"))
+                .findFirst()
+                .map(style -> style.substring(style.indexOf(':') + 1))
+                .orElse("");
+    }
+
+    String describe() {
+        return String.join(";", styles);
+    }
+
+    private static PageRule of(String block, Optional<List<Element>> elements) {
+        return new PageRule(
+                Stream.of(block.toLowerCase(Locale.ROOT).split(";", -1))
+                        .map(style -> style.replace("!important", "")
+                                .strip()
+                                .replaceAll("\\s+", " ")
+                                .replaceFirst(" ?: ?", ":"))
+                        .filter(style -> !style.isEmpty())
+                        .toList(),
+                elements);
+    }
+
+    private static Optional<List<Element>> select(String written, Document page) {
+        String selector = NOT_SELECTING.matcher(written).replaceAll("").strip();
+        try {
+            return Optional.of(selector.startsWith("@") ? List.of() : List.copyOf(page.select(selector)));
+        } catch (Selector.SelectorParseException | IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+}
