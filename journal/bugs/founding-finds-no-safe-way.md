@@ -29,4 +29,4 @@ Each refusal before the fix lasted 30 to 46 s. Those after it were not followed 
 A first version kept any listed floodfill whose router info was under 20 s old. But an idle router may first hear of a promotion later than that, and a longer time would count dead floodfills.
 
 **What is left.** `tip send` and the newsroom's commands do not wait, so with so short a list they can be refused in a network's first minute. A guard that is drawn while most low relays are still down can [cost ten minutes](card-cannot-be-spared.md).
-The failure with seed 52203 was not reproduced. It fits a refusal that began after one greeting, and that timeouts on busy cores kept up.
+The failure with seed 52203 was not reproduced. It fits a refusal that began after one greeting. The wrong guess above [turned out to be right](guards-of-a-forming-network.md) for one start in fifty.

@@ -1,8 +1,10 @@
 """Relays with distance between them, for suites that bring their own ends."""
 
+import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
+from common.application import ask
 from common.history import span
 from common.network import add_distance, firewall, own_subnet, silence_icmp
 from common.routers import RouterProcess, write_cards
@@ -11,6 +13,7 @@ from router.network import distance
 from router.state import SUBNET
 
 FLOODFILLS = 4
+FORMS_WITHIN_S = 120
 OPTIONS = [
     ("relays", 9, ""),
     ("delay", 20, "ms on each link"),
@@ -37,6 +40,15 @@ async def start_relays() -> None:
     await write_cards(args.out / "bootstrap", relays[:FLOODFILLS])
     for relay in relays:
         relay.start()
+    await await_lists(relays)
+
+
+async def await_lists(relays: Sequence[RouterProcess]) -> None:
+    """Until each lists as many as there are others. Before that, a command may rightly find no safe way."""
+    async with asyncio.timeout(FORMS_WITHIN_S):
+        for relay in relays:
+            while ((await ask(relay, "status")).known_relays or 0) < len(relays) - 1:
+                await asyncio.sleep(0.5)
 
 
 @contextlib.contextmanager

@@ -6,6 +6,7 @@ from common.disks import mount
 from common.history import history
 from common.processes import hollowmere
 from common.settings import args
+from router.backbone import await_lists
 from router.state import Router, run
 
 # The nemeses that can give a mailbox's router an old or empty disk.
@@ -32,6 +33,7 @@ async def plan_hosts() -> None:
 
 async def found_hosts() -> None:
     if run.hosts:
+        await await_lists(run.relays)
         joining = ["--bootstrap", args.out / "bootstrap", *["--testnet"] * args.testnet]
         await operate("found", "--wait-minutes", 2, *joining)
 

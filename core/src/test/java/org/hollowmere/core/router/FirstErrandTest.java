@@ -20,6 +20,7 @@ class FirstErrandTest {
     private static final int RELAYS = 16;
     private static final int CARDS = 4;
     private static final List<Integer> HIGH_RELAYS = List.of(5, 6, 10, 13);
+    private static final List<Integer> LOW_RELAYS = List.of(4, 7, 8, 12, 14, 15);
 
     private final VirtualNetwork network = new VirtualNetwork(0, 0);
     private final List<Seed> identities =
@@ -60,6 +61,21 @@ class FirstErrandTest {
         errand.tell(host, new byte[100]);
 
         assertThat(network.now() - allUpAt).isLessThan(120_000);
+    }
+
+    /** It drew its guards from the first relays that were listed, and some of those were far ends once all were. */
+    @Test
+    void noGuardIsDrawnWhileTheLowestRelaysAreStillStarting() throws Refused {
+        IntStream.range(0, RELAYS).filter(relay -> !LOW_RELAYS.contains(relay)).forEach(this::start);
+        App errand = laptop().open(Seed.generate(network.random), false);
+        network.run(10_000);
+        LOW_RELAYS.forEach(this::start);
+        network.run(100_000);
+
+        assertThat(errand.destination().lacksSafeRoute()).isFalse();
+        Machine server = network.join(cards);
+        server.becomeHiddenServer();
+        errand.tell(server.host(), new byte[100]);
     }
 
     private void start(int relay) {
