@@ -27,7 +27,10 @@ record Composer(ChatFile file) {
         if (text.getBytes(StandardCharsets.UTF_8).length > Post.MAX_TEXT_BYTES)
             throw new Problem("A text may have " + Text.size(Post.MAX_TEXT_BYTES) + " at most.", "Send it as a file.");
         List<Contact> recipients = recipients(to);
-        file.database.transaction(() -> queue(to, recipients, Post.Kind.TEXT, text, List.of(new byte[0])));
+        // For a member whose other machine has fetched the last list, or who was away until it had expired.
+        byte[] members =
+                to.isGroup() && file.groups.isOurs(to) ? file.groups.current(to).toBytes() : new byte[0];
+        file.database.transaction(() -> queue(to, recipients, Post.Kind.TEXT, text, List.of(members)));
     }
 
     void attach(Contact to, Attachment attachment) throws IOException, Problem {
@@ -67,17 +70,18 @@ record Composer(ChatFile file) {
             var leftOut = new ArrayList<>(file.book.listedIn(group));
             leftOut.removeAll(members);
             queue(group, leftOut, Post.Kind.MEMBERS, name, List.of(new MemberList(lineage, List.of()).toBytes()));
-            announce(group, name, new MemberList(lineage, invited));
+            var list = new MemberList(lineage, invited);
+            file.groups.set(group, list);
+            queue(group, file.book.listedIn(group), Post.Kind.MEMBERS, name, List.of(list.toBytes()));
         });
     }
 
-    /** Within a transaction. For members of a group of ours who may not have heard that someone has left. */
-    void repeatMembers(Contact group) throws IOException {
-        MemberList list = file.groups.current(group);
-        announce(
-                group,
-                file.history.lastNameSent(group).orElse("#group"),
-                new MemberList(successorOf(list), list.members()));
+    /**
+     * Within a transaction. For members of a group of ours whom the leaver may not have told. A new list would bring back
+     * whoever has been removed since, if this file is a restored backup.
+     */
+    void passOn(Contact group, Leave leave) throws IOException {
+        queue(group, file.book.listedIn(group), Post.Kind.LEAVE, "", List.of(leave.toBytes()));
     }
 
     /** The founder is told even after leaving, since only they know everyone who has been added. */
@@ -93,11 +97,6 @@ record Composer(ChatFile file) {
             queue(group, told, Post.Kind.LEAVE, "", List.of(leave.toBytes()));
             file.groups.leave(group, invitation);
         });
-    }
-
-    private void announce(Contact group, String name, MemberList list) throws IOException {
-        file.groups.set(group, list);
-        queue(group, file.book.listedIn(group), Post.Kind.MEMBERS, name, List.of(list.toBytes()));
     }
 
     private static List<Long> successorOf(MemberList list) {

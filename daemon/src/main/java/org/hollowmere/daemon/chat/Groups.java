@@ -79,19 +79,29 @@ record Groups(Database database, AddressBook book, Tombstones tombstones) {
     }
 
     /** True if it has removed them. Otherwise the list with that invitation may be yet to come. */
-    boolean onLeft(String groupKey, Contact person, Leave leave) throws IOException {
+    boolean onLeft(String groupKey, Contact sender, Leave leave) throws IOException {
         long invitation = leave.invitation();
-        byte[] ended = Tombstones.ofInvitation(groupKey, person.key(), invitation);
+        String leaver = leave.isPassedOn() ? leave.member() : sender.key();
+        byte[] ended = Tombstones.ofInvitation(groupKey, leaver, invitation);
         if (tombstones.has(ended)) return false;
         Optional<Contact> group = book.withKey(groupKey);
-        if (group.isPresent() && invitationOf(group.get(), person).equals(Optional.of(invitation))) {
+        Optional<Contact> person = book.withKey(leaver);
+        if (group.isPresent()
+                && person.isPresent()
+                && invitationOf(group.get(), person.get()).equals(Optional.of(invitation))) {
             if (leave.isFinal()) tombstones.add(ended, group.get().id());
-            remove(group.get(), person);
+            remove(group.get(), person.get());
             return true;
         }
-        if (leave.isFinal()) tombstones.add(ended, person.id());
-        tombstones.keepNewest(person.id(), MAX_EARLY_TOMBSTONES);
+        if (leave.isFinal()) tombstones.add(ended, sender.id());
+        tombstones.keepNewest(sender.id(), MAX_EARLY_TOMBSTONES);
         return false;
+    }
+
+    void removeThoseNotOn(MemberList list, Contact group) throws IOException {
+        for (Contact member : members(group)) {
+            if (list.find(member.key()).isEmpty()) remove(group, member);
+        }
     }
 
     /** Or a list that it replaces could come after the block has ended, and give us members who have been removed. */
@@ -108,7 +118,7 @@ record Groups(Database database, AddressBook book, Tombstones tombstones) {
         if (!isOurs(group)) clear(group);
     }
 
-    void remove(Contact group, Contact person) throws IOException {
+    private void remove(Contact group, Contact person) throws IOException {
         database.update("DELETE FROM member WHERE of_group = ? AND person = ?", group.id(), person.id());
     }
 

@@ -68,16 +68,6 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
         database.update("UPDATE message SET unread = 0 WHERE id = ?", message.id);
     }
 
-    /** What we last called a group of ours to its members. */
-    Optional<String> lastNameSent(Contact group) throws IOException {
-        return database.first(
-                "SELECT text FROM message WHERE contact = ? AND sender = ? AND kind = ? ORDER BY id DESC LIMIT 1",
-                row -> row.getString(1),
-                group.id(),
-                SELF,
-                Post.Kind.MEMBERS.ordinal());
-    }
-
     /** Our changes to a group's members that some recipient's hosts may lack. */
     List<Message> unconfirmedChanges(Contact group) throws IOException {
         return database.query(

@@ -22,9 +22,13 @@ record Receiver(ChatFile file) {
 
         switch (post.kind()) {
             case TEXT, FILE -> {
+                heedList(post, sender.key());
                 if (isBlocked) return Optional.empty();
                 boolean isMember = group.isPresent() && file.groups.isMember(group.get(), sender);
-                save(isMember ? group.get() : sender, sender, post);
+                save(
+                        isMember ? group.get() : sender,
+                        sender,
+                        post.kind() == Post.Kind.TEXT ? post.withData(new byte[0]) : post);
             }
             // If a block hid who has left a group, we would go on writing to them.
             case MEMBERS -> {
@@ -44,15 +48,17 @@ record Receiver(ChatFile file) {
     /** For a message that there is no room to file. Whoever it removes from a group must get no more of our words. */
     void heedRemovals(Event.Message message) throws IOException {
         Post post = Post.of(message);
-        Optional<Contact> group = file.book.withKey(post.group());
         Optional<Contact> sender = file.book.withKey(message.from());
         if (isRepeat(message.from(), post)) return;
         if (post.kind() == Post.Kind.LEAVE && sender.isPresent()) heedLeaving(sender.get(), post);
-        Optional<MemberList> list = newList(post, message.from());
-        if (group.isEmpty() || list.isEmpty()) return;
-        for (Contact member : file.groups.members(group.get())) {
-            if (list.get().find(member.key()).isEmpty()) file.groups.remove(group.get(), member);
-        }
+        heedList(post, message.from());
+    }
+
+    /** Only removes members. */
+    private void heedList(Post post, String sender) throws IOException {
+        Optional<Contact> group = file.book.withKey(post.group());
+        Optional<MemberList> list = newList(post, sender);
+        if (group.isPresent() && list.isPresent()) file.groups.removeThoseNotOn(list.get(), group.get());
     }
 
     /** So is any post that takes the id of another without being a missing part of it, since it would never be shown. */
@@ -73,7 +79,7 @@ record Receiver(ChatFile file) {
         if (message.whole()) file.receipts.add(sender, post);
     }
 
-    /** True if the sender was a member. */
+    /** True if whoever left was a member. */
     private boolean heedLeaving(Contact sender, Post post) throws IOException {
         Leave leave;
         try {
@@ -81,18 +87,20 @@ record Receiver(ChatFile file) {
         } catch (Malformed _) {
             return false;
         }
+        if (leave.isPassedOn() && !Contact.isFounder(sender.key(), post.group())) return false;
         if (!file.groups.onLeft(post.group(), sender, leave)) return false;
         Contact group = file.book.withKey(post.group()).orElseThrow();
         // Only if it must, since this shows the members that we are online.
         boolean hasToldAll = leave.list() != MemberList.NO_ID
                 && leave.list() == file.groups.current(group).id();
-        if (file.groups.isOurs(group) && !hasToldAll) new Composer(file).repeatMembers(group);
+        if (file.groups.isOurs(group) && !hasToldAll) new Composer(file).passOn(group, leave.of(sender));
         return true;
     }
 
     /** Only a group's founder may say who is in it. */
     private Optional<MemberList> newList(Post post, String sender) throws IOException {
-        if (post.kind() != Post.Kind.MEMBERS || !Contact.isFounder(sender, post.group())) return Optional.empty();
+        boolean mayHaveList = post.kind() == Post.Kind.MEMBERS || post.kind() == Post.Kind.TEXT;
+        if (!mayHaveList || !Contact.isFounder(sender, post.group())) return Optional.empty();
         try {
             MemberList list = MemberList.parse(post.data());
             return file.groups.isReplaced(post.group(), list) ? Optional.empty() : Optional.of(list);

@@ -6,7 +6,6 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
@@ -80,7 +79,7 @@ record Transcript(ChatFile file) {
             case TEXT -> ": " + Text.printable(message.text()).replace("\n", "\n" + Screen.MARGIN);
             case FILE -> ", a file: " + describeFile(message);
             case MEMBERS -> ", " + describeMembers(message);
-            case LEAVE -> ", leaving it.";
+            case LEAVE -> ", " + describeLeaving(message);
         };
     }
 
@@ -96,6 +95,19 @@ record Transcript(ChatFile file) {
                         .formatted(fileName(message), file.history.partsOf(message), message.parts());
     }
 
+    private String describeLeaving(History.Message message) throws IOException {
+        try {
+            Leave leave = Leave.parse(file.history.part(message, 0));
+            return leave.isPassedOn() ? "which " + nameOf(leave.member()) + " has left." : "leaving it.";
+        } catch (Malformed e) {
+            throw new Database.Damaged(e.getMessage());
+        }
+    }
+
+    private String nameOf(String address) throws IOException {
+        return file.book.withKey(address).map(Contact::name).orElse("someone forgotten");
+    }
+
     private String describeMembers(History.Message message) throws IOException {
         String self = file.book.ownCard().orElseThrow().address();
         var names = new StringJoiner(", ", "whose members are now ", ".")
@@ -103,9 +115,8 @@ record Transcript(ChatFile file) {
         try {
             for (MemberList.Member member :
                     MemberList.parse(file.history.part(message, 0)).members()) {
-                Card card = member.card();
-                Optional<String> name = file.book.withKey(card.address()).map(Contact::name);
-                names.add(card.address().equals(self) ? "you" : name.orElse("someone forgotten"));
+                String address = member.card().address();
+                names.add(address.equals(self) ? "you" : nameOf(address));
             }
         } catch (Malformed e) {
             throw new Database.Damaged(e.getMessage());

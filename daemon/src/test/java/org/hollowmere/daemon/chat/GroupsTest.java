@@ -61,6 +61,58 @@ class GroupsTest extends ThreePeople {
     }
 
     @Test
+    void norDoesItBringBackARemovedMemberWhenAnotherLeaves() throws Exception {
+        Person dan = person("dan");
+        ada.adds(dan);
+        dan.adds(ada);
+        ada.types("/group #desk ben cem dan");
+        byte[] backup = Files.readAllBytes(ada.file());
+        ada.types("/group #desk ben dan");
+        dan.awaits(2);
+        dan.types("/leave #desk");
+        ben.awaits(3);
+        Files.write(ada.file(), backup);
+
+        ada.awaits(1, "/to ben", "Bye");
+        ben.typesUntil("Bye");
+
+        assertThat(ben.types("/contacts")).startsWith("#desk: you, ada\n");
+    }
+
+    @Test
+    void aMemberWhoNeverGotARemovalLearnsOfItFromTheFoundersNextText() throws Exception {
+        ada.types("/group #desk ben cem");
+        ben.awaits(1);
+        ada.types("/group #desk ben");
+        drops.waitingAt(ben.card()).clear();
+
+        ada.types("/to #desk", "We can talk now");
+        ben.awaits(1);
+
+        assertThat(ben.types("/contacts")).startsWith("#desk: you, ada\n");
+    }
+
+    @Test
+    void onlyTheFounderMaySayThatAnotherHasLeft() throws Exception {
+        ada.types("/group #desk ben cem");
+        ben.awaits(1);
+        String before = ben.types("/contacts").lines().findFirst().orElseThrow();
+        try (var file = ChatFile.open(ada.file(), InstantSource.system())) {
+            Contact group = file.book.named("#desk").orElseThrow();
+            long list = file.groups.current(group).id();
+            Leave leave = new Leave(list, list).of(file.book.named("cem").orElseThrow());
+            drops.inject(
+                    ben.card(),
+                    "x",
+                    new Post("1", Post.Kind.LEAVE, group.key(), 0, List.of(), "", 0, 1, leave.toBytes()).toBytes());
+        }
+        drops.inject(ben.card(), "x", "Done".getBytes(UTF_8));
+        ben.typesUntil("Done");
+
+        assertThat(ben.types("/contacts")).startsWith(before + "\n");
+    }
+
+    @Test
     void aGroupIsNotFoundedUnseenUnderTheIdOfAnUnfinishedFile() throws Exception {
         var list = new MemberList(List.of(1L), List.of(new MemberList.Member(Card.parse(ben.card()), 1)));
         drops.inject(
