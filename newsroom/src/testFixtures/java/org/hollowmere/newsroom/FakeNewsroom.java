@@ -494,7 +494,11 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     public void releaseOverdue() throws Exception {
-        Administration.edit(admin.folder().path(), Days.of(network.now()), Administration::releaseOverdue);
+        Administration.edit(
+                admin.folder().path(),
+                Days.of(network.now()),
+                it -> it.renewAndReleaseOverdue(
+                        Administration.DEFAULT_ROSTER_DAYS, it.roster().terms().retentionDays()));
         publish();
     }
 

@@ -178,8 +178,7 @@ final class NewsroomCommand {
                     @Nullable
                     Integer retentionDays,
             // Makes room after a flood. Off because a tip that no desk has fetched goes with the junk. Turn it on when
-            // hosts
-            // stay full though every desk has fetched. See journal/bugs/flood-ends-a-tips-grace.md.
+            // hosts stay full though every desk has fetched. See journal/bugs/flood-ends-a-tips-grace.md.
             @Option(
                             names = "--release-overdue",
                             description =
@@ -187,11 +186,10 @@ final class NewsroomCommand {
                     boolean releaseOverdue)
             throws Problem {
         change(admin -> {
-            if (releaseOverdue) admin.releaseOverdue();
-            admin.renew(
-                    days,
-                    checkRetention(requireNonNullElse(
-                            retentionDays, admin.roster().terms().retentionDays())));
+            int retention = checkRetention(
+                    requireNonNullElse(retentionDays, admin.roster().terms().retentionDays()));
+            if (releaseOverdue) admin.renewAndReleaseOverdue(days, retention);
+            else admin.renew(days, retention);
             signed(admin);
         });
     }
@@ -368,6 +366,11 @@ final class NewsroomCommand {
                 terms.number(),
                 LocalDate.ofEpochDay(terms.expires()),
                 terms.retentionDays());
+        file.roster()
+                .lastRelease()
+                .ifPresent(
+                        day -> System.out.println("               full hosts may erase, unfetched, what was overdue on "
+                                + LocalDate.ofEpochDay(day)));
         for (Seating host : file.hosts().all()) {
             String remark = file.hosts().waiting().contains(host)
                     ? " (new, and not known to have started)"

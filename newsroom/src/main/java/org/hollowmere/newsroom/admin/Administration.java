@@ -255,13 +255,17 @@ public final class Administration {
         sign(List.of(new Dismissal(JournalistNames.find(roster().terms().journalists(), name))));
     }
 
-    /** Gives up the unfetched mail that is past its date today, as far as hosts need its room. */
-    public void releaseOverdue() throws Problem {
-        sign(List.of(new RosterEntry.Release(today)));
+    public void renew(int days, int retentionDays) throws Problem {
+        renew(List.of(), days, retentionDays);
     }
 
-    public void renew(int days, int retentionDays) throws Problem {
-        sign(List.of(), today + Math.min(days, Roster.MAX_DAYS + 1), retentionDays);
+    /** It also gives up the unfetched mail that is past its date today, as far as hosts need its room. */
+    public void renewAndReleaseOverdue(int days, int retentionDays) throws Problem {
+        renew(List.of(new RosterEntry.Release(today)), days, retentionDays);
+    }
+
+    private void renew(List<Statement> changes, int days, int retentionDays) throws Problem {
+        sign(changes, today + Math.min(days, Roster.MAX_DAYS + 1), retentionDays);
     }
 
     private static RosterFile firstFile(Seed root, List<Statement> statements, Seats hosts, int today) throws Problem {
@@ -310,7 +314,7 @@ public final class Administration {
     }
 
     private void sign(List<Statement> changes, int expires, int retentionDays) throws Problem {
-        Roster changed = roster().with(signed(root, changes));
+        Roster changed = roster().withoutReleasesAfter(today + 1).with(signed(root, changes));
         var renewal = new Renewal(changed.terms().number() + 1, today, expires, retentionDays, changed.dismissedKeys());
         save(file.with(changed.with(signed(root, List.of(renewal)))));
     }

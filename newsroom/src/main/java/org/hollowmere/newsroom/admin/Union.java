@@ -25,9 +25,7 @@ final class Union {
                 || own.all(Renewal.class).anyMatch(theirs::equals)
                 || theirs.retentionDays() == own.terms().retentionDays();
         var entries = new ArrayList<>(published.map(Roster::entries).orElse(List.of()));
-        for (RosterEntry entry : own.entries()) {
-            // One that a wrong clock has dated ahead would release tips that are yet to be written.
-            if (entry.statement() instanceof RosterEntry.Release(int day) && day > today + 1) continue;
+        for (RosterEntry entry : own.withoutReleasesAfter(today + 1).entries()) {
             // A migration keeps earlier retentions in force under the number 0.
             if (!(entry.statement() instanceof Renewal renewal)
                     || renewal.number() == 0

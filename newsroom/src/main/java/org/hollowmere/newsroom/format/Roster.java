@@ -185,7 +185,22 @@ public final class Roster {
     }
 
     public boolean releases(int expiry) {
-        return all(RosterEntry.Release.class).anyMatch(release -> expiry <= release.day());
+        return lastRelease().filter(day -> expiry <= day).isPresent();
+    }
+
+    public Optional<Integer> lastRelease() {
+        return all(RosterEntry.Release.class).map(RosterEntry.Release::day).max(Integer::compare);
+    }
+
+    /** One that a wrong clock has dated ahead would release tips that are yet to be written. */
+    public Roster withoutReleasesAfter(int lastDay) {
+        return of(
+                        newsroom(),
+                        entries().stream()
+                                .filter(entry ->
+                                        !(entry.statement() instanceof RosterEntry.Release(int day) && day > lastDay))
+                                .toList())
+                .orElseThrow();
     }
 
     public boolean isDismissed(JournalistId id) {

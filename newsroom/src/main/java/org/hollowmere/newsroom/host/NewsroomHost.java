@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.upgrade.OldDirectory;
 import org.hollowmere.newsroom.upgrade.OldHostFolder;
 import org.hollowmere.store.group.SeatKey;
@@ -36,7 +37,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private static final int NOTICE_DAYS_PAST_DATE = 56;
 
     /** What is kept past its date depends on these. The store itself asks again only after an hour. */
-    private record Grounds(int day, Standing.State state, Map<Integer, Integer> unfetched, int percentFull) {}
+    private record Grounds(
+            int day,
+            Standing.State state,
+            Map<Integer, Integer> unfetched,
+            int percentFull,
+            Optional<Integer> lastRelease) {}
 
     private final StoreHost store;
     private final NewsroomPolicy policy;
@@ -139,7 +145,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         warnings.update(store, health, policy, today, sweepFailed);
         if (hasChanged.getAndSet(false)) unfetched = policy.unfetched().count(store);
         status = Optional.of(describe(health.percentFull(), today));
-        var grounds = new Grounds(today.earliest(), health.state(), unfetched, health.percentFull());
+        var grounds = new Grounds(
+                today.earliest(),
+                health.state(),
+                unfetched,
+                health.percentFull(),
+                policy.roster().flatMap(Roster::lastRelease));
         if (grounds.equals(swept) && !sweepFailed) return;
         sweepFailed = true;
         store.expire();
