@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
@@ -18,6 +19,7 @@ import org.hollowmere.daemon.fixture.Probe;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,19 @@ class OperatingIT {
     }
 
     /** The first bound rests on the router's own count, and the second on nothing but the clock and the receipt. */
+    @Test
+    void aDamagedKeyHidesNoOtherFromTheList(@TempDir Path data) throws Exception {
+        var directory = new DataDirectory(data);
+        for (String name : List.of("a", "b", "c")) directory.destinationKeys(name);
+        for (String name : List.of("a", "c")) Files.writeString(data.resolve("destinations/" + name + ".key"), "junk");
+
+        var listed = hollowmere("keys", "list", "--data", data);
+
+        assertThat(listed.out()).endsWith("  b\n");
+        assertThat(listed.err()).contains("a.key", "c.key");
+        assertThat(listed.exitCode()).isOne();
+    }
+
     @Test
     void theBandwidthLimitIsRespected() throws Exception {
         int bytesPerSecond = 2_000_000 / 8;

@@ -62,10 +62,18 @@ final class PendingAcks {
         add(part);
         heldBytes.merge(file, (long) part.data().length, Long::sum);
         allHeld += part.data().length;
-        if (allHeld > mostHeld)
-            stopHolding(Collections.max(heldBytes.entrySet(), Map.Entry.comparingByValue())
-                    .getKey());
+        if (allHeld > mostHeld) makeRoom();
         return isFirst;
+    }
+
+    /** The largest file's parts can be acknowledged only together with all before them. */
+    private void makeRoom() {
+        long largest = Collections.max(heldBytes.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
+        byFile.getOrDefault(largest, Set.of()).stream()
+                .flatMap(stream -> stream.limits.keySet().stream())
+                .toList()
+                .forEach(this::stopHolding);
     }
 
     /** Once the file is whole, or no longer wanted. */

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.Refusal;
@@ -35,7 +37,18 @@ final class KeysCommand {
 
     @Command(name = "list", description = "Show this router's named destinations and their addresses.")
     void list(@Mixin DataOption data, @Mixin Output output) throws Problem {
-        for (String name : data.directory().destinationNames()) show(name, data.directory(), output);
+        var damaged = new ArrayList<Problem>();
+        for (String name : data.directory().destinationNames()) {
+            try {
+                show(name, data.directory(), output);
+            } catch (Problem e) {
+                damaged.add(e);
+            }
+        }
+        if (!damaged.isEmpty())
+            throw new Problem(
+                    damaged.stream().map(Problem::what).collect(Collectors.joining(" ")),
+                    damaged.getFirst().hint());
     }
 
     @Command(

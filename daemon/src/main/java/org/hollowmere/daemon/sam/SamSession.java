@@ -1,8 +1,10 @@
 package org.hollowmere.daemon.sam;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Reason;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One destination, which lives as long as the connection that created it. It demultiplexes by subsession. */
 final class SamSession implements ByteDestination.Listener {
     private static final int MAX_SUBSESSIONS = 64;
+    private static final int MAX_EARLY_DATAGRAMS = 128;
     private static final long READY_WITHIN_MILLIS = 55_000;
     /** Anyone who knows the name can keep it from being stored, and the destination works without it. */
     private static final long ALIAS_WITHIN_MILLIS = 10_000;
@@ -35,6 +38,9 @@ final class SamSession implements ByteDestination.Listener {
     private final ByteDestination byteDestination;
     private final Map<Listening, Subsession> listeners = new HashMap<>();
     private final UnaddressedDatagrams unaddressed = new UnaddressedDatagrams();
+    /** Datagrams that came before the answer to SESSION CREATE, for which a client would take them. */
+    private final Queue<Runnable> early = new ArrayDeque<>();
+
     private boolean closing;
     private boolean hasLeases;
     private boolean hasAlias;
@@ -111,6 +117,10 @@ final class SamSession implements ByteDestination.Listener {
 
     @Override
     public void onDatagram(Address from, StreamHeader header, byte[] payload) {
+        if (starting.isSet()) {
+            if (early.size() < MAX_EARLY_DATAGRAMS) early.add(() -> onDatagram(from, header, payload));
+            return;
+        }
         Subsession listener = listener(header.protocol(), header.ports().to());
         if (listener == null && Listening.isRaw(header.protocol())) {
             listener = listener(Listening.ANY, header.ports().to());
@@ -126,6 +136,7 @@ final class SamSession implements ByteDestination.Listener {
     private void answer() {
         if (hasLeases) whenReady.run();
         else whenFailed.run();
+        while (!early.isEmpty()) early.remove().run();
     }
 
     private @Nullable Subsession listener(int protocol, int port) {

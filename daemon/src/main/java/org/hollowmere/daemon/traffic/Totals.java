@@ -10,6 +10,8 @@ import org.hollowmere.core.wire.WireWriter;
  * @param at the latest network time that is known, in Unix milliseconds
  */
 public record Totals(long at, long monthSent, long monthReceived, long sent, long received) {
+    private static final long SMALL_STEP_MILLIS = 86_400_000;
+
     static Totals none(long at) {
         return new Totals(at, 0, 0, 0, 0);
     }
@@ -34,6 +36,8 @@ public record Totals(long at, long monthSent, long monthReceived, long sent, lon
 
     /** Only a later month starts the count again, so a clock that goes back frees nothing. */
     Totals movedTo(long time, int firstDay) {
+        // Or a small step back over the start of a month would start that month twice.
+        if (time < at && at - time < SMALL_STEP_MILLIS) return this;
         return MonthlyCap.monthOf(time, firstDay).isAfter(MonthlyCap.monthOf(at, firstDay))
                 ? new Totals(time, 0, 0, sent, received)
                 : new Totals(time, monthSent, monthReceived, sent, received);

@@ -35,7 +35,18 @@ class UnusualHistoriesTest extends ThreePeople {
     }
 
     @Test
+    void aFileBehindOneThatNeverEndsDoesNotFillTheDrop() throws Exception {
+        drops.inject(
+                ben.card(), "x", new Post("0", Post.Kind.FILE, "", 0, List.of(), "cut", 0, 2, new byte[1]).toBytes());
+        sendLedgerToASmallDrop(2);
+    }
+
+    @Test
     void anUnfinishedFileNeverFillsTheDrop() throws Exception {
+        sendLedgerToASmallDrop(1);
+    }
+
+    private void sendLedgerToASmallDrop(int number) throws Exception {
         drops.quota = 16 * Post.PART_BYTES;
         for (int part = 0; part < 9; part++) {
             var post = new Post("1", Post.Kind.FILE, "", 0, List.of(), "ledger", part, 9, new byte[Post.PART_BYTES]);
@@ -45,7 +56,7 @@ class UnusualHistoriesTest extends ThreePeople {
             ben.awaits(part < 8 ? 1 : 2);
         }
 
-        ben.types("/save 1 " + root);
+        ben.types("/save " + number + " " + root);
         assertThat(root.resolve("ledger")).hasSize(9L * Post.PART_BYTES);
     }
 

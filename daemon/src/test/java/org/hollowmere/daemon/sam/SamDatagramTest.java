@@ -10,6 +10,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.util.ArrayDeque;
 import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.bytes.FakeRouter;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.bytes.TcpApp;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,22 @@ class SamDatagramTest {
         send(head + "\n" + "x".repeat(DatagramSubsession.MAX_PAYLOAD + 1));
         send(head + "\nfine");
         assertThat(receive()).isEqualTo("fine");
+    }
+
+    @Test
+    void noneComesBeforeTheAnswerToSessionCreate() throws IOException {
+        sam.create("STYLE=RAW ID=alice");
+        var bob = sam.hello();
+        String keys = bob.ask("DEST GENERATE");
+        bench.network.storesAliases = false;
+        bob.write("SESSION CREATE STYLE=RAW ID=bob DESTINATION=" + SamClient.field(keys, "PRIV") + "\n");
+        bench.reactor.runFor(FakeRouter.BUILD_MILLIS + 1_000);
+
+        send("3.0 alice " + SamClient.field(keys, "PUB") + "\nearly\n");
+
+        assertThat(bob.readLine()).startsWith("SESSION STATUS RESULT=OK");
+        assertThat(bob.readLine()).startsWith("RAW RECEIVED");
+        assertThat(bob.readLine()).isEqualTo("early");
     }
 
     @Test

@@ -46,4 +46,11 @@ class MonthlyCapTest {
         assertThat(spent.movedTo(END).allowedKbit()).isPositive();
         assertThat(spent.movedTo(END).totals()).isEqualTo(new Totals(END, 0, 0, TERABYTE, 7));
     }
+
+    @Test
+    void norWithOneThatStepsBackOverTheMonthsStartAndReturns() {
+        Traffic spent = traffic.plus(TERABYTE, 0).movedTo(START + STEP);
+        assertThat(spent.movedTo(START - STEP).movedTo(START + STEP).allowedKbit())
+                .isZero();
+    }
 }

@@ -357,7 +357,8 @@ public record DataDirectory(Path root) {
 
     private void requireKeys(String name) throws Problem {
         if (Files.notExists(destinationKeyFile(name))) {
-            throw new Problem("There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
+            throw new ReaderFile.Unsuitable(
+                    "There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
         }
     }
 
