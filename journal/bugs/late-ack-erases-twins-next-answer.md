@@ -9,4 +9,4 @@ B's reader acknowledged A's answer under the label 1, and then asked under that 
 
 **Cause.** A label that was used again where its earlier mail had been erased held at every router.
 
-**Fix.** It holds only at that one, [where the bug remains](old-ack-names-a-reused-label.md). A program that uses its labels again and then moves is shown its waiting answers under labels of the router's.
+**Fix.** At first it held only at that one, where the bug remained. Now it holds [only on its own connection](old-ack-names-a-reused-label.md).

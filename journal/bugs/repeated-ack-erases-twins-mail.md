@@ -17,4 +17,4 @@ Readers at two routers have each used the label 1. One acknowledges its answer, 
 
 **Fix.** The last option, with routers in place of times: [a label names a stream only if it can mean no other](../decisions/what-an-ack-names.md). Otherwise the stream is shown under a label of the router's, and the ack gets `bad_request`. It costs one more write in each ack of an answer.
 
-**A wrong guess.** At first a label that was used again where its earlier mail had been erased held at every router. Seed 10318 lost a message so, and it now holds only at that one. [There the bug remains](old-ack-names-a-reused-label.md).
+**A wrong guess.** At first a label that was used again where its earlier mail had been erased held at every router. Seed 10318 lost a message so, and it then held only at that one. [That lost mail too](old-ack-names-a-reused-label.md).

@@ -13,7 +13,7 @@ A wrong guess lost mail, or showed it again. With the real `Mailboxes` in it, an
 - The other copies are *detached* from their streams before anything behind them is shown. An ack names all the rest. If hosts have no room for that record, that one stream waits, until there is room or the original is acknowledged.
 - A detached copy whose original has gone is shown under a label of its own. So no old ack reaches it.
 - A pin has its stream, so an ack still finds the key of a message that has expired or been taken back.
-- A reader's label is stored with the router and the connection that chose it, and erasing its mail leaves a record for eight days.
+- A reader's label is stored with the connection that chose it, and erasing its mail leaves a record for eight days.
 
 Only detaching guards against loss. Agreement only prevents repeats, so mail is still shown if hosts refuse the pins.
 
@@ -52,5 +52,5 @@ Simulated, in the lab's `World`, whose round trip takes about 0.9 s. Each figure
 ## What is left
 
 - A keyed message that is shown while hosts refuse pins can be [shown again after its ack](../bugs/unpinned-copy-comes-again.md).
-- [The labels that no rule can tell apart](../bugs/old-ack-names-a-reused-label.md).
-- Seed 40397 of the search fails. Two connections at once were each shown another stream as 2, and one sent the other's ack, which named its own. The story means to leave such acks out, but goes by when the connections opened, and not by when each was shown the label. It has not been changed.
+- Seed 40397 failed through the story's fault. Two connections at once were each shown another stream as 2, and one sent the other's ack, which is the very request that acknowledges its own.
+  The story meant to leave such acks out, but went by when the connections opened. It now goes by when the label was first shown.

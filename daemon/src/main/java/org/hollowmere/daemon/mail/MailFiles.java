@@ -5,14 +5,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.Placement.Unsuitable;
 import org.hollowmere.daemon.mail.box.Move;
@@ -28,7 +25,6 @@ import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.rpc.RpcTransport;
-import org.hollowmere.store.wire.Suite;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -59,19 +55,6 @@ final class MailFiles {
 
     boolean exists(String name) throws Problem {
         return directory.isMailbox(name) || isLost(name);
-    }
-
-    /** It outlasts restarts. A copy of the data directory has another, unless the whole machine was cloned with its name. */
-    long routerNumber(String name) throws Problem, IOException {
-        Path keys = directory.hostsFile(name).resolveSibling(name + ".key");
-        Map<String, Object> file = Files.readAttributes(keys, "unix:ino,creationTime");
-        var identity = new StringBuilder(
-                directory.root().toRealPath() + " " + file.get("ino") + " " + file.get("creationTime"));
-        for (Path machine : List.of(Path.of("/etc/machine-id"), Path.of("/etc/hostname"))) {
-            if (Files.isReadable(machine))
-                identity.append(' ').append(Files.readString(machine, StandardCharsets.ISO_8859_1));
-        }
-        return Bytes.i64(Suite.hash("mail router", identity.toString().getBytes(StandardCharsets.UTF_8)), 0);
     }
 
     /** It makes nothing but the keys. */

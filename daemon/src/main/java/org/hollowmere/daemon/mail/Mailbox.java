@@ -129,7 +129,7 @@ public final class Mailbox implements Destination.Listener {
         else if (!mayBeStale && store().storage().isRemote()) store().listAgain();
         lastTrouble = unavailable;
         readerCameAt = Math.max(readerCameAt + 1, loop.clock().now());
-        cursor = new MailboxCursor(reader, loop, jobs, store().newPass(), acks, shownUpTo);
+        cursor = new MailboxCursor(reader, loop, jobs, store().newPass(readerCameAt), acks, shownUpTo);
         cursor.begin();
         if (!sleep.isEnabled()) cursor.follow(loop);
         return cursor;

@@ -76,7 +76,7 @@ class AckQueueTest {
     void otherMailboxesAreServedBetweenTheSteps() throws Exception {
         var unansweredMeanwhile = new CompletableFuture<Long>();
         Mailbox other = open("other", new FullDisk());
-        int second = disk.commits.get() + 2;
+        int second = disk.commits.get() + 3; // The first records that the label has been used.
         disk.afterCommit = () -> {
             if (disk.commits.get() != second) return;
             daemon.loop().execute(() -> {

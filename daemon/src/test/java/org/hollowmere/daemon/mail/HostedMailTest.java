@@ -608,40 +608,33 @@ class HostedMailTest extends MailStories {
 
     @Test
     void norOneThatTookTheLabelWhereTheFirstAckWasDone() throws Exception {
-        assertThat(afterAnOldAckForALabelUsedAgain(7, 8)).containsExactly("for the other reader");
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+        reopen();
+        storeAt(MINUTE, stored(1L, 0, "for the other reader"));
+        reopen();
+
+        store.remove(Map.of("1", 0L), 0, start);
+
+        assertThat(texts()).containsExactly("for the other reader");
     }
 
     @Test
-    @ExpectedToFail("There it is the same request as the new reader's own ack after a restart")
-    void norAtThatVeryRouter() throws Exception {
-        assertThat(afterAnOldAckForALabelUsedAgain(7, 7)).containsExactly("for the other reader");
-    }
+    void norIfTheFirstAnswerWasShownAndThenTakenBack() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(storeAt(MINUTE, Mail.forReader(1, late(stored(1L, 0, "late")))))
+                .containsExactly(LATE);
+        try (var twin = new MailStore(open())) {
+            assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
+        }
+        store.retractUnconfirmed();
+        assertThat(storeAt(MINUTE, Mail.forReader(2, stored(1L, 0, "for the next reader"))))
+                .containsExactly(SAFE);
+        reopen();
 
-    private List<String> afterAnOldAckForALabelUsedAgain(long usedAt, long sentTo) throws Exception {
-        try (var run = new MailStore(open(), usedAt)) {
-            run.store(List.of(stored(1L, 0, "own")), start + MINUTE, _ -> {});
-            run.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
-        }
-        try (var run = new MailStore(open(), usedAt)) {
-            run.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
-        }
-        try (var run = new MailStore(open(), sentTo)) {
-            run.remove(Map.of("1", 0L), 0, start);
-            return Mail.texts(run);
-        }
-    }
+        store.remove(Map.of("1", 0L), 0, start);
 
-    @Test
-    void aRouterThatUsesALabelAgainKeepsItAcrossRestarts() throws Exception {
-        for (int round = 0; round < 2; round++) {
-            try (var run = new MailStore(open(), 7)) {
-                run.store(List.of(stored(1L, 0, "answer")), start + MINUTE, _ -> {});
-            }
-            try (var run = new MailStore(open(), 7)) {
-                assertThat(run.remove(Map.of("1", 0L), 0, start)).containsValue(MailStore.AckResult.DONE);
-                assertThat(Mail.texts(run)).isEmpty();
-            }
-        }
+        assertThat(texts()).containsExactly("for the next reader");
     }
 
     @Test
@@ -1213,20 +1206,6 @@ class HostedMailTest extends MailStories {
         readAndRemove(INCOMING, 0);
 
         assertThat(texts()).isEmpty();
-    }
-
-    @Test
-    void aCloneOfADataDirectoryWithTheSameInodesIsAnotherRouter(@TempDir Path here, @TempDir Path clone)
-            throws Exception {
-        var directory = new DataDirectory(here);
-        directory.adoptDestinationKeys("box", keys);
-        Files.createLink(
-                Files.createDirectory(clone.resolve("destinations")).resolve("box.key"),
-                here.resolve("destinations/box.key"));
-
-        assertThat(new MailFiles(directory, QUOTA).routerNumber("box"))
-                .isEqualTo(new MailFiles(directory, QUOTA).routerNumber("box"))
-                .isNotEqualTo(new MailFiles(new DataDirectory(clone), QUOTA).routerNumber("box"));
     }
 
     @Test

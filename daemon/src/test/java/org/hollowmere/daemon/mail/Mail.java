@@ -89,6 +89,11 @@ final class Mail {
         return new Arrival(arrival.stored(), Bytes.ascii(key), arrival.deadline());
     }
 
+    /** On a stream of the reader that connected at that time. */
+    static Arrival forReader(long cameAt, Arrival arrival) {
+        return new Arrival(arrival.stored(), arrival.key(), arrival.deadline(), cameAt);
+    }
+
     /** It passes when the clock says a minute. */
     static Deadline deadline(LongSupplier clock) {
         return new Deadline(Deadline.monotonicClock() + 3_600_000, 60_000, clock);

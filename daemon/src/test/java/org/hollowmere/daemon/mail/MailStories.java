@@ -128,6 +128,42 @@ abstract class MailStories {
     }
 
     @Test
+    void anOldAckDoesNotNameALaterStreamWithItsLabel() throws Exception {
+        store(Mail.forReader(1, stored(1L, 0, "for the first reader")));
+        reopen();
+        assertThat(store.remove(Map.of("1", 0L), 0, start)).containsValue(MailStore.AckResult.DONE);
+        var oldAcks = new HashMap<>(Map.of("1", 0L));
+
+        for (long reader = 2; reader < 4; reader++) {
+            MailStore.Pass own = store.newPass(reader);
+            storeAt(MINUTE, Mail.forReader(reader, stored(1L, 0, "for the next")));
+            assertThat(own.read()).map(it -> it.message().label()).containsExactly(1L);
+            reopen();
+
+            assertThat(store.remove(oldAcks, 0, start)).containsEntry("1", MailStore.AckResult.AMBIGUOUS);
+            assertThat(texts()).containsExactly("for the next");
+            store.remove(oldAcks, Long.MAX_VALUE, start);
+
+            oldAcks.put(Mail.read(store).getFirst().message().stream(), 0L);
+            store.remove(oldAcks, Long.MAX_VALUE, start);
+            assertThat(texts()).isEmpty();
+        }
+    }
+
+    @Test
+    void aLabelThatWasUsedOnceHoldsThroughRestartsAndAcksOfAPart() throws Exception {
+        for (int seq = 0; seq < 3; seq++) store(Mail.forReader(1, stored(1L, seq, "answer")));
+
+        for (long seq = 0; seq < 3; seq++) {
+            reopen();
+            assertThat(store.remove(Map.of("1", seq), 0, start)).containsValue(MailStore.AckResult.DONE);
+            assertThat(Mail.read(store))
+                    .map(it -> it.message().label())
+                    .isEqualTo(Collections.nCopies((int) (2 - seq), 1L));
+        }
+    }
+
+    @Test
     void anAckThatPassesOverARepeatAfterARestartSparesItsOriginal() throws Exception {
         store(Mail.withKey(stored("a", 0, "first"), "key"));
         reopen();

@@ -50,7 +50,7 @@ final class MailModel {
         }
     }
 
-    record Showing(Connection connection, String stream, long seq, Copy copy) {}
+    record Showing(Connection connection, String stream, long seq, Copy copy, long at) {}
 
     /** A stream that a reader has opened. */
     private record Question(Connection asker, String label, List<Copy> answers) {}
@@ -63,11 +63,10 @@ final class MailModel {
 
         private final long openedAtMillis = world.now();
 
-        /** A file remembers no labels, and nor does a mailbox that has been deleted. */
+        /** A mailbox that has been deleted remembers no labels. */
         private boolean mayBeForgotten;
 
-        private Connection(String router, boolean hasOneCopy) {
-            mayBeForgotten = hasOneCopy;
+        private Connection(String router) {
             this.router = router;
         }
 
@@ -92,7 +91,7 @@ final class MailModel {
                 check(again || mail.shownAt > openedAt, "not marked again", text);
             }
             mail.shownAt = Math.min(mail.shownAt, ++clock);
-            shown.add(new Showing(this, message.stream(), message.seq(), copy));
+            shown.add(new Showing(this, message.stream(), message.seq(), copy, clock));
         }
 
         void onAsked(String label, List<Copy> answers) {
@@ -101,11 +100,15 @@ final class MailModel {
             for (Ack ack : acks) if (!ack.isDone) ack.consider(questions.getLast());
         }
 
-        /** No program means another connection's stream by a label of its own that it is using here. */
+        /**
+         * No program means another connection's stream by a label of its own that it is using here. And if two connections at
+         * once are shown a label, an ack on either is for its own showing.
+         */
         boolean canMean(Showing other) {
             if (equals(other.connection) || StreamLabels.isRouters(other.stream)) return true;
             return questions.stream().noneMatch(it -> it.asker.equals(this) && it.label.equals(other.stream))
-                    && (openedAt > other.connection.openedAt
+                    && (other.connection.shown.stream()
+                                    .anyMatch(it -> it.stream.equals(other.stream) && it.at < openedAt)
                             || shown.stream().noneMatch(it -> it.stream.equals(other.stream)));
         }
 
@@ -179,17 +182,11 @@ final class MailModel {
             return on + "'s ack of " + upTo.stream + "/" + upTo.seq + " from " + upTo.connection;
         }
 
-        /**
-         * A label whose mail is gone may be used again. It then names the new stream at that router. It does so at any router if
-         * the earlier stream had no receipt, or is forgotten.
-         */
+        /** A label is remembered for seven days, and until the mailbox is deleted. */
         private boolean mayHaveTakenLabel(Question later) {
             Connection first = upTo.connection;
             if (!later.label.equals(upTo.stream) || on.equals(first)) return false;
-            if (first.mayBeForgotten || !deletions.isEmpty() || world.now() - first.openedAtMillis > KEY_MILLIS)
-                return true;
-            return later.asker.openedAt > first.openedAt
-                    && (later.asker.router.equals(on.router) || upTo.copy.storedUntil == 0);
+            return first.mayBeForgotten || !deletions.isEmpty() || world.now() - first.openedAtMillis > KEY_MILLIS;
         }
     }
 
@@ -224,8 +221,8 @@ final class MailModel {
         this.world = world;
     }
 
-    Connection connect(String router, boolean hasOneCopy) {
-        connections.add(new Connection(router, hasOneCopy));
+    Connection connect(String router) {
+        connections.add(new Connection(router));
         log(connections.getLast() + " connects");
         return connections.getLast();
     }

@@ -44,7 +44,7 @@ final class MailRouter {
 
     private final class Application implements Reader {
         final Mailbox mailbox;
-        final MailModel.Connection connection = model.connect(machine.name(), hasFile());
+        final MailModel.Connection connection = model.connect(machine.name());
         final Map<Stream, String> labels = new HashMap<>();
         final Set<String> endedLabels = new HashSet<>();
         final MailboxCursor cursor;

@@ -95,7 +95,7 @@ final class AckSearch {
         find(wanted);
         for (var named : streams.entrySet()) {
             long seq = Objects.requireNonNull(acks.get(named.getKey()));
-            results.put(named.getKey(), carryOut(named.getKey(), named.getValue(), seq, reader.shownUpTo, removal));
+            results.put(named.getKey(), carryOut(named.getValue(), seq, reader.shownUpTo, removal));
         }
         return results;
     }
@@ -103,19 +103,18 @@ final class AckSearch {
     /** @param current null if the reader has been shown the message on this connection */
     private Optional<String> streamNamed(String label, LabelOwners readers, @Nullable LabelOwners current)
             throws StorageFailure {
-        if (!storage.isRemote() || StreamLabels.isRouters(label)) return Optional.of(LabelOwners.streamInFile(label));
+        if (StreamLabels.isRouters(label)) return Optional.of(label);
+        if (!storage.isRemote()) return readers.streamInFileUnder(label);
         return current == null ? readers.streamShownUnder(label) : current.streamStoredUnder(label);
     }
 
-    /** Another router may have shown this run's mail. But a label that has been used before may be meant for the earlier stream. */
-    private AckResult carryOut(String label, String stream, long seq, long shownUpTo, Removal removal)
+    /** Another router may have shown this run's mail. */
+    private AckResult carryOut(String stream, long seq, long shownUpTo, Removal removal)
             throws StorageFailure, Malformed {
         boolean isFound = storage.isRemote() && parcels.reaches(stream, seq);
-        boolean isNamed = isFound && (label.equals(stream) || isOnlyUse(label, CopyList.Named.numberOf(stream)));
-        boolean hasNamed = removal.acknowledge(
-                stream, seq, isNamed || (isFound && wasShown(stream, shownUpTo)) ? Long.MAX_VALUE : shownUpTo);
+        boolean hasNamed = removal.acknowledge(stream, seq, isFound ? Long.MAX_VALUE : shownUpTo);
         if (hasNamed && isFound) done.raise(stream, seq);
-        if (!hasNamed && isFound && parcels.of(stream, 0).getFirst().first() <= seq) return AckResult.AMBIGUOUS;
+
         for (CopyList.Named it : keys.awaitingAck(Originals.By.STREAM, stream, seq)) {
             if (parcels.numberOf(it.copy().parcel()).isEmpty()) removal.acknowledge(it.copy());
         }
@@ -135,10 +134,6 @@ final class AckSearch {
 
     private boolean isOnlyUse(String label, long stream) throws StorageFailure {
         return keys.usesOf(label).stream().allMatch(it -> it.isOf(stream));
-    }
-
-    private boolean wasShown(String stream, long shownUpTo) throws StorageFailure {
-        return parcels.of(stream, 0).getFirst().number() <= shownUpTo;
     }
 
     /** Returns once the index has each of those messages that is still stored. */

@@ -4,13 +4,13 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
 
 /**
- * The reader that chose a stream's label. Hosts keep it with the stream's parcels and notes.
+ * The reader that chose a stream's label. It is kept with the stream's parcels and notes.
  *
- * @param router a number that only its router has
+ * @param run the writer that its mailbox's run had drawn
  * @param since the network's time at which it connected
  */
-record Asker(long router, long since) {
-    /** Of a peer's stream, of mail from a file, and of what an earlier release stored. */
+record Asker(long run, long since) {
+    /** Of a peer's stream, and of what an earlier release stored. */
     static final Asker UNKNOWN = new Asker(0, 0);
 
     static final int SIZE = 2 * Long.BYTES;
@@ -20,6 +20,6 @@ record Asker(long router, long since) {
     }
 
     byte[] toBytes() {
-        return new WireWriter().i64(router).i64(since).toBytes();
+        return new WireWriter().i64(run).i64(since).toBytes();
     }
 }

@@ -21,18 +21,17 @@ final class Intake {
     private final KeyIndex keys;
     private final LongSupplier clock;
     private final long networkTime;
-    private final long router;
+
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Parcel> parcels = new ArrayList<>();
     private final Map<Position, Deadline> deadlines = new HashMap<>();
     private final Map<String, Parcel> byStream = new HashMap<>();
-    private final Map<Position, Asker> askers = new HashMap<>();
+
     private final Set<String> broken = new HashSet<>();
     /** Those with a parcel. What a stream has before that is confirmed by its key, whatever becomes of the write. */
     private final List<Integer> dependOnTheWrite = new ArrayList<>();
 
-    Intake(Storage storage, OwnRecords own, KeyIndex keys, LongSupplier clock, long router) {
-        this.router = router;
+    Intake(Storage storage, OwnRecords own, KeyIndex keys, LongSupplier clock) {
         this.storage = storage;
         this.own = own;
         this.keys = keys;
@@ -84,9 +83,9 @@ final class Intake {
         if (verdict != Verdict.SAFE) {
             broken.add(message.stream());
         } else if (!isRepeated) {
-            Parcel parcel = parcelFor(message);
+            Parcel parcel = parcelFor(message, arrival.readerCameAt());
             parcel.letters().add(new Parcel.Letter(message.seq(), digest, message.data()));
-            if (parcel.hasReadersLabel()) askers.put(parcel.position(), new Asker(router, arrival.readerCameAt()));
+
             deadlines.merge(parcel.position(), arrival.deadline(), (a, b) -> a.millisLeft() <= b.millisLeft() ? a : b);
         }
         if (verdict == Verdict.SAFE && byStream.containsKey(message.stream())) dependOnTheWrite.add(verdicts.size());
@@ -94,10 +93,11 @@ final class Intake {
     }
 
     /** Hosts copy records one by one, so a stream with two in a batch could be left with a gap. */
-    private Parcel parcelFor(StoredMessage message) {
+    private Parcel parcelFor(StoredMessage message, long readerCameAt) {
         Parcel parcel = byStream.get(message.stream());
         if (parcel != null && (storage.isRemote() || parcel.hasRoomOnDiskFor(message))) return parcel;
         parcel = new Parcel(own.nextParcel(networkTime), message.label(), message.from(), networkTime);
+        if (readerCameAt != 0) parcel = parcel.askedBy(own.reader(readerCameAt));
         parcels.add(parcel);
         byStream.put(message.stream(), parcel);
         return parcel;
@@ -106,8 +106,7 @@ final class Intake {
     /** The clock is read last, so a freeze makes the recorded deadline later than the one that the receipt is judged by. */
     private Parcel withAttempt(Parcel parcel) {
         long left = Objects.requireNonNull(deadlines.get(parcel.position())).millisLeft();
-        return parcel.with(new Parcel.Attempt(
-                left + clock.getAsLong(), own.decidedUpTo(), askers.getOrDefault(parcel.position(), Asker.UNKNOWN)));
+        return parcel.with(new Parcel.Attempt(left + clock.getAsLong(), own.decidedUpTo()));
     }
 
     /** One of two signers may lie. So unless all have signed, a second write tells later runs that the parcel had its receipt. */

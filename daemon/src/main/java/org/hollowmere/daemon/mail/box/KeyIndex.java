@@ -39,6 +39,8 @@ final class KeyIndex {
     private static final int QUOTA_PER_RESERVE = 4;
     private static final long MEASURE_EVERY_MILLIS = Duration.ofHours(1).toMillis();
 
+    private static final long RENEW_USE_AFTER_MILLIS = Duration.ofHours(12).toMillis();
+
     private final Storage storage;
     private final Scratch scratch;
     private final Originals originals;
@@ -139,6 +141,13 @@ final class KeyIndex {
                 row -> new LabelUse(new MessageKey(row.getBytes(1), row.getLong(2))),
                 LabelUse.bound(label, 0),
                 LabelUse.bound(label, -1));
+    }
+
+    /** Whether that use of the label is on record for the seven days that are promised. */
+    boolean hasFreshUse(String label, String stream, long networkTime) throws StorageFailure {
+        return has(
+                LabelUse.of(label, stream, networkTime).key().digest(),
+                networkTime + MessageKey.LIFE_MILLIS - RENEW_USE_AFTER_MILLIS);
     }
 
     /** The pinned copies up to that {@code seq} that are neither acknowledged nor detached. They need not be stored any more. */

@@ -1,24 +1,30 @@
 package org.hollowmere.daemon.mail.box;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.mail.box.Storage.Item;
+import org.hollowmere.daemon.mail.box.Storage.Name;
+import org.hollowmere.daemon.mail.box.Storage.Section;
 
-/** Says that a router has erased mail of a stream with a reader's label. It has the form of a key, and lasts as long. */
+/** Says that mail of a stream with a reader's label has been erased. It has the form of a key, and lasts as long. */
 record LabelUse(MessageKey key) {
     static final long RECORD_VERSION = 5;
 
-    // The digest has hashes of the label and of the stream, and then the router.
-    private static final int STREAM_AT = 7;
-    private static final int ROUTER_AT = 12;
+    // The digest has hashes of the label and of the stream.
+    private static final int STREAM_AT = Long.BYTES;
 
-    static LabelUse of(String label, String stream, long router, long networkTime) {
-        var digest = new WireWriter()
-                .bytes(hash(label), 0, STREAM_AT)
-                .bytes(Bytes.of(CopyList.Named.numberOf(stream)), 0, ROUTER_AT - STREAM_AT)
-                .u32(router & 0xffff_ffffL);
+    static LabelUse of(String label, String stream, long networkTime) {
+        var digest = new WireWriter().bytes(hash(label)).bytes(hash(stream));
         return new LabelUse(new MessageKey(digest.toBytes(), networkTime));
+    }
+
+    static Item toItem(Position position, Collection<LabelUse> uses) {
+        return new Item(
+                new Name(Section.KEYS, position),
+                RECORD_VERSION,
+                MessageKey.toBytes(uses.stream().map(LabelUse::key).toList()));
     }
 
     /** A digest for that label whose other bytes are all the same. */
@@ -29,11 +35,7 @@ record LabelUse(MessageKey key) {
     }
 
     boolean isOf(long stream) {
-        return Arrays.equals(key.digest(), STREAM_AT, ROUTER_AT, Bytes.of(stream), 0, ROUTER_AT - STREAM_AT);
-    }
-
-    boolean wasAt(long router) {
-        return ByteBuffer.wrap(key.digest()).getInt(ROUTER_AT) == (int) router;
+        return Bytes.i64(key.digest(), STREAM_AT) == stream;
     }
 
     private static byte[] hash(String name) {

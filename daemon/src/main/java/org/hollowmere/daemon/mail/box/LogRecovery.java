@@ -45,6 +45,9 @@ public final class LogRecovery {
                 List<Item> items, Map<Position, Deadline> deadlines, long networkTime, Consumer<Position> onlyOnTwo)
                 throws StorageFailure;
 
+        /** As {@link Storage#retract}, and writes that record in the same request. */
+        void retract(List<Name> names, Item record) throws StorageFailure;
+
         /** A short page, for which the third host is given some time too. */
         Survey survey(Section section, Position after) throws StorageFailure;
 
@@ -72,6 +75,7 @@ public final class LogRecovery {
     private final Hosts hosts;
     private final OwnRecords own;
     private final Originals originals;
+    private final Retraction retraction;
     /** Other runs' parcels that are on two hosts, or that a later parcel of their writer calls settled. */
     private final PositionRanges met = new PositionRanges();
     /** The last deadline that another run's parcel can have. */
@@ -87,7 +91,8 @@ public final class LogRecovery {
 
     private volatile long unbrokenSince;
 
-    LogRecovery(Hosts hosts, OwnRecords own, Originals originals) {
+    LogRecovery(Hosts hosts, OwnRecords own, Originals originals, Retraction retraction) {
+        this.retraction = retraction;
         this.hosts = hosts;
         this.own = own;
         this.originals = originals;
@@ -123,7 +128,7 @@ public final class LogRecovery {
     /** Of these parcels of other runs, those that exist. The others are made void, once no host can be hiding their receipt. */
     List<Parcel> admit(List<Item> items) throws StorageFailure, Malformed {
         var admitted = new ArrayList<Parcel>();
-        var failed = new ArrayList<Name>();
+        var failed = new ArrayList<Parcel>();
         var surveys = new HashMap<Name, Survey>();
         for (Item item : items) {
             Parcel parcel = Parcel.of(item);
@@ -137,7 +142,7 @@ public final class LogRecovery {
                     survey = hosts.survey(list.section(), list.position().withCount(0));
                 surveys.put(list, survey);
                 if (!isSigned(parcel.position(), survey)) {
-                    if (survey.isOfAll) parcel.toItems().forEach(each -> failed.add(each.name()));
+                    if (survey.isOfAll) failed.add(parcel);
                     else onDoubted(parcel.position());
                     continue;
                 }
@@ -147,7 +152,7 @@ public final class LogRecovery {
         }
         if (!failed.isEmpty()) {
             var _ = MailStore.unlessRefused(() -> {
-                hosts.retract(failed);
+                retraction.takeBack(failed);
                 return true;
             });
         }

@@ -42,7 +42,7 @@ public final class MailStore implements AutoCloseable {
     /**
      * A message that is to be stored.
      *
-     * @param readerCameAt if a reader chose the label, the network's time at which it connected
+     * @param readerCameAt if a reader chose the label, the network's time at which it connected. Otherwise 0.
      */
     public record Arrival(StoredMessage stored, byte[] key, Deadline deadline, long readerCameAt) {
         public Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
@@ -253,7 +253,7 @@ public final class MailStore implements AutoCloseable {
         @Override
         public LabelOwners currentLabels() throws StorageFailure {
             storage.forget(Section.NOTES);
-            return new LabelOwners(storage, own, keys, router);
+            return new LabelOwners(storage, own, keys, reader);
         }
 
         /** Another router may have shown this run's mail. */
@@ -287,7 +287,7 @@ public final class MailStore implements AutoCloseable {
     private final KeyIndex keys;
     private final ParcelIndex parcels;
     private final Election election;
-    private final long router;
+    private final Retraction retraction;
     private final AckSearch search;
     private final @Nullable LogRecovery recovery;
     private final AtomicLong passes = new AtomicLong();
@@ -297,26 +297,23 @@ public final class MailStore implements AutoCloseable {
     /** The count of {@link #looksWanted} for which the notes and keys have been loaded. */
     private volatile long loadedFor = -1;
 
+    private volatile Asker reader;
     private volatile @Nullable Labels labels;
     private volatile boolean hasIndexedOthers;
     private volatile long ownIndexedUpTo;
     private volatile Position warmUpTo = Position.START;
     private volatile long sweptAt;
 
-    /** At a router that has never had the mailbox. */
     public MailStore(Storage storage) {
-        this(storage, Platform.current().random().nextLong());
-    }
-
-    /** @param router a number that is the same for each run at this router, and that no other has */
-    public MailStore(Storage storage, long router) {
-        this.router = router;
         this.storage = storage;
         own = new OwnRecords(() -> Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
+        reader = own.reader(0);
         keys = new KeyIndex(storage, scratch, originals);
+        retraction = new Retraction(storage, keys);
         parcels = new ParcelIndex(storage, scratch, own);
         election = new Election(storage, originals, keys, this::reloadKeys);
-        recovery = storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, originals) : null;
+        recovery =
+                storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, originals, retraction) : null;
         search = new AckSearch(storage, parcels, keys, originals, new Everything());
     }
 
@@ -336,7 +333,7 @@ public final class MailStore implements AutoCloseable {
 
     /** The same, with a clock that runs on while the batch waits for its thread, as the deadlines do. */
     public List<Verdict> store(List<Arrival> arrivals, LongSupplier networkTime, Consumer<StorageFailure> onTrouble) {
-        var intake = new Intake(storage, own, keys, networkTime, router);
+        var intake = new Intake(storage, own, keys, networkTime);
         List<Verdict> verdicts = intake.store(arrivals, onTrouble);
         try {
             for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel);
@@ -357,7 +354,7 @@ public final class MailStore implements AutoCloseable {
     /** Erases what batches that failed may have left. Meanwhile no reader is shown it. */
     public void retractUnconfirmed() throws StorageFailure {
         for (List<Name> names = own.retracted(); !names.isEmpty(); names = own.retracted()) {
-            storage.retract(names);
+            retraction.takeBack(names, own.notesAmong(names));
             own.onErased(names);
         }
     }
@@ -371,7 +368,14 @@ public final class MailStore implements AutoCloseable {
         });
     }
 
+    /** For a reader that opens no streams. */
     public Pass newPass() {
+        return newPass(0);
+    }
+
+    /** @param readerCameAt as in the {@link Arrival}s on the streams that its reader opens */
+    public Pass newPass(long readerCameAt) {
+        reader = own.reader(readerCameAt);
         own.keep(true);
         return new Pass(passes.incrementAndGet());
     }
@@ -427,10 +431,10 @@ public final class MailStore implements AutoCloseable {
 
         return checked(() -> {
             load();
-            var removal = new Removal(storage, scratch, own, keys, parcels, election, router, networkTime);
-            Labels reader = labelsFor(0); // They may be the last of a reader whose successor has come.
+            var removal = new Removal(storage, scratch, own, keys, parcels, election, networkTime);
+            Labels known = labelsFor(0); // They may be the last of a reader whose successor has come.
             Map<String, AckResult> results =
-                    search.carryOut(acks, new AckSearch.Reader(reader.owners, reader.shown, shownUpTo), removal);
+                    search.carryOut(acks, new AckSearch.Reader(known.owners, known.shown, shownUpTo), removal);
             removal.finish();
             return results;
         });
@@ -438,7 +442,9 @@ public final class MailStore implements AutoCloseable {
 
     /** After {@link #remove} has failed: the {@code seq} below which that label's mail is gone all the same. Hosts cannot be asked then. */
     public long erasedBelow(String label) throws StorageFailure {
-        return storage.isRemote() ? 0 : parcels.erasedBelow(LabelOwners.streamInFile(label));
+        if (storage.isRemote()) return 0;
+        String stream = labelsFor(0).owners.streamInFileUnder(label).orElse(null);
+        return stream == null ? 0 : parcels.erasedBelow(stream);
     }
 
     /**
@@ -546,7 +552,7 @@ public final class MailStore implements AutoCloseable {
         try (var _ = loading.take()) {
             known = labels;
             if (known != null && known.pass >= pass) return known;
-            known = new Labels(pass, new LabelOwners(storage, own, keys, router), new StreamMarks());
+            known = new Labels(pass, new LabelOwners(storage, own, keys, reader), new StreamMarks());
             labels = known;
             return known;
         }

@@ -1,9 +1,11 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
@@ -35,6 +37,8 @@ final class OwnRecords {
     private final NavigableMap<Long, Parcel> kept = new TreeMap<>();
     /** Bounded by the batches in flight, and as many as one change erases, since nothing new is written then. */
     private final SequencedSet<Name> retracted = new LinkedHashSet<>();
+    /** The notes among those. */
+    private final Map<Name, Note> retractedNotes = new HashMap<>();
     /** When each epoch began, by the count of its first record. It grows by an entry an hour. */
     private final NavigableMap<Long, Long> epochs = new TreeMap<>();
 
@@ -75,6 +79,11 @@ final class OwnRecords {
 
     long writer() {
         return writer;
+    }
+
+    /** The one that connected to this run at that time. */
+    Asker reader(long cameAt) {
+        return new Asker(writer, cameAt);
     }
 
     /** Of its last record so far. */
@@ -121,6 +130,8 @@ final class OwnRecords {
     synchronized void onFailed(Parcel parcel, boolean mayBeWritten) {
         signed.remove(parcel.position().count());
         if (mayBeWritten) parcel.toItems().forEach(item -> retracted.add(item.name()));
+        if (mayBeWritten && parcel.hasReadersLabel())
+            retractedNotes.put(parcel.blankNote().toItem().name(), parcel.blankNote());
         unsettled.remove(parcel.position().count());
     }
 
@@ -129,8 +140,16 @@ final class OwnRecords {
         return retracted.reversed().stream().limit(Storage.MAX_RECORDS).toList();
     }
 
+    synchronized List<Note> notesAmong(List<Name> names) {
+        return names.stream()
+                .filter(retractedNotes::containsKey)
+                .map(retractedNotes::get)
+                .toList();
+    }
+
     synchronized void onErased(List<Name> names) {
         names.forEach(retracted::remove);
+        names.forEach(retractedNotes::remove);
     }
 
     /** Every parcel up to this count is confirmed, or never will be. */

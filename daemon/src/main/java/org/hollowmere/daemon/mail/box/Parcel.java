@@ -24,13 +24,15 @@ record Parcel(
         Address from,
         long storedAt,
         List<Letter> letters,
+        Asker asker,
         @Nullable Attempt attempt) {
     /** What a letter adds to a parcel besides its data, at most. */
     static final int LETTER_OVERHEAD = 32;
 
     private static final int VERSION = 1;
     private static final int VERSION_WITH_ATTEMPT = 2;
-    private static final int VERSION_WITH_ASKER = 3;
+    private static final int VERSION_WITH_BOTH = 3;
+    private static final int VERSION_WITH_ASKER = 4;
     private static final int BYTES_ON_DISK = 8 << 10;
 
     /** @param digest of its key, or empty */
@@ -42,23 +44,23 @@ record Parcel(
      * @param deadline by the network's time. It has had no receipt after that.
      * @param settledUpTo each of its writer's parcels up to this count is on two hosts, or void, or was never written
      */
-    record Attempt(long deadline, long settledUpTo, Asker asker) {}
+    record Attempt(long deadline, long settledUpTo) {}
 
     /** With no letters yet. */
     Parcel(Position position, Object label, Address from, long storedAt) {
-        this(position, label, from, storedAt, new ArrayList<>(), null);
+        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, null);
     }
 
     Parcel at(Position other) {
-        return new Parcel(other, label, from, storedAt, letters, attempt);
+        return new Parcel(other, label, from, storedAt, letters, asker, attempt);
+    }
+
+    Parcel askedBy(Asker reader) {
+        return new Parcel(position, label, from, storedAt, letters, reader, attempt);
     }
 
     Parcel with(Attempt first) {
-        return new Parcel(position, label, from, storedAt, letters, first);
-    }
-
-    Asker asker() {
-        return attempt == null ? Asker.UNKNOWN : attempt.asker;
+        return new Parcel(position, label, from, storedAt, letters, asker, first);
     }
 
     Note blankNote() {
@@ -67,9 +69,10 @@ record Parcel(
 
     /** Its record, after its note if it needs one from the start. */
     List<Item> toItems() {
-        boolean hasAsker = !asker().equals(Asker.UNKNOWN);
-        int version = hasAsker ? VERSION_WITH_ASKER : VERSION_WITH_ATTEMPT;
-        var out = new WireWriter(size()).u8(attempt == null ? VERSION : version).flag(label instanceof Long);
+        boolean hasAsker = !asker.equals(Asker.UNKNOWN);
+        int inFile = hasAsker ? VERSION_WITH_ASKER : VERSION;
+        int atHosts = hasAsker ? VERSION_WITH_BOTH : VERSION_WITH_ATTEMPT;
+        var out = new WireWriter(size()).u8(attempt == null ? inFile : atHosts).flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
         if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
@@ -94,7 +97,7 @@ record Parcel(
         List<Letter> left = letters.stream()
                 .map(it -> note.covers(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
                 .toList();
-        return new Parcel(position, label, from, storedAt, left, attempt);
+        return new Parcel(position, label, from, storedAt, left, asker, attempt);
     }
 
     List<KeyPin> keyed() {
@@ -110,7 +113,7 @@ record Parcel(
 
     /** A little more than its length as bytes. */
     int size() {
-        return (attempt == null ? 64 : 96)
+        return (attempt == null && asker.equals(Asker.UNKNOWN) ? 64 : 96)
                 + 3 * label.toString().length()
                 + letters.stream()
                         .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
@@ -123,19 +126,17 @@ record Parcel(
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
         Address from = new Address(in.bytes(Address.SIZE));
         long storedAt = in.i64();
-        Attempt attempt = version == VERSION
-                ? null
-                : new Attempt(
-                        in.i64(),
-                        in.i64(),
-                        version == VERSION_WITH_ASKER ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN);
+        Attempt attempt = version == VERSION_WITH_ATTEMPT || version == VERSION_WITH_BOTH
+                ? new Attempt(in.i64(), in.i64())
+                : null;
+        Asker asker = version >= VERSION_WITH_BOTH ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
         if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
         var letters = new ArrayList<Letter>();
         do
             letters.add(new Letter(
                     in.i64(), in.bytes(in.u8()), in.bytes((int) Math.min(in.u32(), Message.MAX_DATA + 1))));
         while (in.remaining() > 0);
-        return new Parcel(item.name().position(), label, from, storedAt, letters, attempt);
+        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, attempt);
     }
 
     private static Object number(String digits) throws Malformed {

@@ -31,7 +31,7 @@ final class Removal {
     private final NoteIndex noted;
     private final Originals originals;
     private final Election election;
-    private final long router;
+
     private long networkTime;
     private final Set<Position> covered = new LinkedHashSet<>();
     private final List<Name> names = new ArrayList<>();
@@ -48,10 +48,9 @@ final class Removal {
             KeyIndex keys,
             ParcelIndex parcels,
             Election election,
-            long router,
             long networkTime) {
         this.election = election;
-        this.router = router;
+
         this.storage = storage;
         this.own = own;
         this.keys = keys;
@@ -123,8 +122,10 @@ final class Removal {
     private void erase(Row row) throws StorageFailure {
         if (!covered.add(row.position())) return;
         names.add(new Name(Section.PARCELS, row.position()));
-        if (storage.isRemote() && !StreamLabels.isRouters(row.label()))
-            labelUses.put(row.stream(), LabelUse.of(row.label(), row.stream(), router, networkTime));
+        if (!StreamLabels.isRouters(row.label())
+                && !labelUses.containsKey(row.stream())
+                && !keys.hasFreshUse(row.label(), row.stream(), networkTime))
+            labelUses.put(row.stream(), LabelUse.of(row.label(), row.stream(), networkTime));
         if (!StreamLabels.isRouters(row.label()) || noted.on(row.position()).isPresent())
             names.add(new Name(Section.NOTES, row.position()));
     }
@@ -165,13 +166,11 @@ final class Removal {
                     .computeIfAbsent(
                             copy.parcel().isInDrop() ? MessageKey.DROP_RECORD_VERSION : 0, _ -> new ArrayList<>())
                     .add(copy.key());
-        if (!labelUses.isEmpty())
-            byVersion.put(
-                    LabelUse.RECORD_VERSION,
-                    labelUses.values().stream().map(LabelUse::key).toList());
+
         var records = new ArrayList<Item>();
         byVersion.forEach((version, some) -> records.add(
                 new Item(new Name(Section.KEYS, own.next(networkTime)), version, MessageKey.toBytes(some))));
+        if (!labelUses.isEmpty()) records.add(LabelUse.toItem(own.next(networkTime), labelUses.values()));
         return records;
     }
 }

@@ -377,11 +377,24 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     /** A parcel gets no tombstone, which would outrank its being kept. A floor erases the void in the end. */
     @Override
     public void retract(List<Name> names) throws StorageFailure {
-        put(names.stream()
-                .map(name -> name.section() == Section.PARCELS
-                        ? sealer.seal(new Item(name, VOID, new byte[0]))
-                        : unsealed(RecordType.TOMBSTONE, name))
-                .toList());
+        retractWith(names, List.of());
+    }
+
+    @Override
+    public void retract(List<Name> names, Item record) throws StorageFailure {
+        retractWith(names, List.of(record));
+    }
+
+    private void retractWith(List<Name> names, List<Item> records) throws StorageFailure {
+        var entries = new ArrayList<Entry>();
+        for (Name name : names)
+            entries.add(
+                    name.section() == Section.PARCELS
+                            ? sealer.seal(new Item(name, VOID, new byte[0]))
+                            : unsealed(RecordType.TOMBSTONE, name));
+        records.forEach(it -> entries.add(sealer.seal(it)));
+        put(entries);
+        remember(records);
         for (Name name : names) cache(name.section()).onErased(name.position());
     }
 
