@@ -1,11 +1,14 @@
-# A keyed message that was shown while the hosts were full can come again after its ack
+# A keyed message that was shown while the hosts were full could come again after its ack
 
     Findings: C5
-    Status: open
-    Test: DropStoriesTest.aMessageThatWasShownAtFullHostsDoesNotComeAgainAsItsResend
-    Found by: a model reading its own change to 9300dcf1
+    Status: fixed
+    Test: DropStoriesTest.aMessageThatWasShownAtFullHostsDoesNotComeAgainAsItsResend, hostsThatRefusePinsCanBeEmptied
+    Found by: a model reading its own change to 9300dcf1, and MailSearchTest, seed 100232, at ca6302b1
 
-Hosts refuse pins when they have under 2 MiB left, or a revoked token has used its slack. Keyed mail is then shown without one. Another run may choose its resend, and detach the first. An ack that only passes over the first then spares both, and the resend is shown, marked `again`. Nothing is lost.
+Hosts refuse pins when they have under 2 MiB left, or a revoked token has used its slack. Keyed mail is then shown without one. Another run could choose its resend, and detach the first. An ack that only passed over the first then spared both, and the resend was shown.
 
-**Why it stays.** With nothing written, the later run's hosts hold the same whether or not the first copy was shown. So either keyed mail is not shown while hosts are full, and a full mailbox could never be emptied, or the ack names a copy that its reader may not have seen, which is a loss.
-[Pins before showing](../decisions/what-an-ack-names.md) removed every other case that the search knows. The search has no exception for this one.
+**A wrong guess.** It was thought that either full hosts could never be emptied, or an ack must name a copy that its reader may not have seen. But only an ack that *passes over* a copy is in doubt.
+
+**Fix.** A copy without a pin is shown, and nothing behind any copy of that message is, until it is pinned or acknowledged. Nothing is detached for its sake either. So its ack has its own `seq`, and names it at any router.
+
+**Cost.** While hosts refuse pins, a stream gives one keyed message for each ack, about every three seconds. A reader that acknowledges only whole files waits until the hosts have room.

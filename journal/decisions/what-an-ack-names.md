@@ -49,8 +49,8 @@ Simulated, in the lab's `World`, whose round trip takes about 0.9 s. Each figure
 - Erasing mail with a reader's label takes two round trips, where it took one.
 - A router of bac96f4a cannot read the new records, and takes the mailbox offline. That is meant: it would take a detached copy for acknowledged.
 
-## What is left
+## What was left
 
-- A keyed message that is shown while hosts refuse pins can be [shown again after its ack](../bugs/unpinned-copy-comes-again.md).
+- A keyed message that was shown while hosts refused pins could be [shown again after its ack](../bugs/unpinned-copy-comes-again.md). Its stream now waits for that ack.
 - Seed 40397 failed through the story's fault. Two connections at once were each shown another stream as 2, and one sent the other's ack, which is the very request that acknowledges its own.
   The story meant to leave such acks out, but went by when the connections opened. It now goes by when the label was first shown.

@@ -123,10 +123,13 @@ class MailStoreTest extends MailStories {
 
         assertThat(storeAt(Duration.ofDays(9).toMillis(), keyed(0, "new"))).containsExactly(SAFE);
         removeAll(Duration.ofDays(9).toMillis());
-        assertThat(store.storage().list(Section.KEYS, Position.START).items()).as("the new key, and its stream's label").map(Storage.Item::version).containsExactly(0L, 5L);
-}
+        assertThat(store.storage().list(Section.KEYS, Position.START).items())
+                .as("the new key, and its stream's label")
+                .map(Storage.Item::version)
+                .containsExactly(0L, 5L);
+    }
 
-/** Each may lie on a page of its own, and a full mailbox leaves room for 384. */
+    /** Each may lie on a page of its own, and a full mailbox leaves room for 384. */
     @Test
     void manyShortMessagesAreDeletedOnADiskWithLittleRoomForAJournal() throws Exception {
         for (int seq = 0; seq < 600; seq += 3)

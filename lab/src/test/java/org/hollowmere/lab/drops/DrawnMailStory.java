@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.drop.DropFormat;
 import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.drops.MailModel.Mail;
@@ -145,6 +147,7 @@ final class DrawnMailStory {
     private Sender.Sent sendByDrop(String label, Mail mail) throws Exception {
         Sender.Sent sent = sender.send(label, drop, 0, mail.key);
         MailModel.Copy copy = model.onSent(sent.text, mail);
+        copy.expiresAt = DropFormat.until(Position.inDrop(world.now() / 1000, 0, 0));
         sent.onStored = () -> model.onStored(copy, sent.until);
         return sent;
     }

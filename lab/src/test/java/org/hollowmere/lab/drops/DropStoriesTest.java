@@ -48,7 +48,6 @@ import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops in virtual time, with real hosts, senders and owners. A round trip takes 0.6 to 1.2 s. */
 @org.junit.jupiter.api.Tag("slow")
@@ -444,7 +443,6 @@ class DropStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("With no pin, no later run can know which copy was shown")
     void aMessageThatWasShownAtFullHostsDoesNotComeAgainAsItsResend() throws Exception {
         tell(world -> {
             world.hasNoRoomForKeys = true;
@@ -460,9 +458,68 @@ class DropStoriesTest {
             pass.read();
             pass.readDrop();
 
-            next.remove(Map.of(owner.read.getLast().message().stream(), 1L), 0, world.now());
+            StoredMessage last = owner.read.getLast().message();
+            next.remove(Map.of(last.stream(), last.seq()), 0, world.now());
 
             assertThat(next.newPass().read()).isEmpty();
+        });
+    }
+
+    @Test
+    void whatFollowsAMessageWithoutAPinComesOnceTheHostsHaveRoom() throws Exception {
+        tell(world -> {
+            world.hasNoRoomForKeys = true;
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            for (int i = 0; i < 3; i++) sender.sendAndWait("s", owner.address(), 0, "key" + i);
+            assertThat(owner.readAll()).containsExactly("s/0");
+
+            world.hasNoRoomForKeys = false;
+
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1", "s/2");
+        });
+    }
+
+    @Test
+    void hostsThatRefusePinsCanBeEmptied() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            var sender = new Sender(world);
+            for (int i = 0; i < 3; i++) sender.send("s", drop, 0, "key" + i);
+            sender.awaitOutcomes();
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(9L << 20));
+            world.sleep(10);
+
+            owner = owner.onAnotherMachine();
+            for (int i = 1; i <= 3; i++) {
+                assertThat(owner.readAll()).hasSize(i);
+                owner.ack(owner.read.getLast());
+            }
+
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isZero();
+        });
+    }
+
+    @Test
+    void anAckFromBeyondAGapSparesTheResendOfWhatHasExpired() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("first", owner.address(), 0, "key");
+            world.skipDays(5);
+            sender.sendAndWait("first", owner.address());
+            sender.sendAndWait("again", owner.address(), 0, "key");
+            assertThat(owner.readAll()).containsExactly("first/0", "first/1");
+            owner.goAway();
+            world.skipDays(28);
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactlyInAnyOrder("first/1", "again/0");
+
+            owner.ack(owner.read.get(owner.texts().indexOf("first/1")));
+
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("again/0");
         });
     }
 

@@ -44,6 +44,8 @@ final class MailModel {
         /** As its receipt says, or 0. */
         long storedUntil;
 
+        long expiresAt = NEVER;
+
         Copy(String text, Mail mail) {
             this.text = text;
             this.mail = mail;
@@ -125,9 +127,12 @@ final class MailModel {
         }
 
         private List<Mail> upTo(Showing last) {
+            return showingsUpTo(last).stream().map(it -> it.copy.mail).toList();
+        }
+
+        private List<Showing> showingsUpTo(Showing last) {
             return shown.stream()
                     .filter(it -> it.stream.equals(last.stream) && it.seq <= last.seq)
-                    .map(it -> it.copy.mail)
                     .toList();
         }
     }
@@ -166,8 +171,11 @@ final class MailModel {
             log(this + (failure == null ? " is done" : " fails: " + failure));
             if (failure == null) {
                 isDone = true;
-                for (Mail mail : upTo.connection.upTo(upTo))
-                    mail.acknowledgedAt = Math.min(mail.acknowledgedAt, ++clock);
+                for (Showing it : upTo.connection.showingsUpTo(upTo)) {
+                    // One that has expired unacknowledged is replaced by its resend.
+                    if (!it.equals(upTo) && it.copy.expiresAt <= world.now()) continue;
+                    it.copy.mail.acknowledgedAt = Math.min(it.copy.mail.acknowledgedAt, ++clock);
+                }
             } else if (!(failure instanceof StorageFailure)) {
                 long uses = questions.stream()
                         .filter(it -> it.label.equals(upTo.stream))

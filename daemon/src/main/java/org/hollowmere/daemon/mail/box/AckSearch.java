@@ -116,7 +116,7 @@ final class AckSearch {
         if (hasNamed && isFound) done.raise(stream, seq);
 
         for (CopyList.Named it : keys.awaitingAck(Originals.By.STREAM, stream, seq)) {
-            if (parcels.numberOf(it.copy().parcel()).isEmpty()) removal.acknowledge(it.copy());
+            if (parcels.numberOf(it.copy().parcel()).isEmpty()) removal.acknowledgeGone(it.copy(), seq);
         }
         return hasNamed ? AckResult.DONE : AckResult.NOTHING;
     }
@@ -128,7 +128,7 @@ final class AckSearch {
         long stream = gone.getFirst().stream();
         if (gone.stream().anyMatch(it -> it.stream() != stream) || !isOnlyUse(label, stream))
             return AckResult.AMBIGUOUS;
-        for (CopyList.Named it : gone) removal.acknowledge(it.copy());
+        for (CopyList.Named it : gone) removal.acknowledgeGone(it.copy(), seq);
         return AckResult.NOTHING;
     }
 

@@ -61,5 +61,8 @@ public interface Drop {
     /** When the oldest letter was sent, if that is before this time. */
     long oldestOr(long networkTime) throws StorageFailure;
 
+    /** The time at which that letter expires. */
+    long keepsUntil(Position letter);
+
     Walk walk();
 }

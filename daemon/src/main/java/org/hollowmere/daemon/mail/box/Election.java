@@ -93,9 +93,19 @@ public final class Election {
             }
             Set<KeyPin> shown = choices.stream().map(Named::copy).collect(Collectors.toCollection(HashSet::new));
             shown.retainAll(copies.stream().map(Named::copy).collect(Collectors.toSet()));
+            if (hosts != null)
+                for (Named it : copies) if (originals.hasUnpinnedTwin(it.copy(), pass)) shown.remove(it.copy());
             for (KeyPin copy : shown) originals.onChosen(copy, pass);
             return shown;
         }
+    }
+
+    /** After {@link #choose}: whether every run will choose alike. Until then no reader may go past any copy of that message. */
+    boolean isDecided(KeyPin copy, boolean isChosen, long pass) throws StorageFailure {
+        if (hosts == null) return true;
+        return isChosen
+                ? originals.isAgreed(copy)
+                : originals.hasAgreedLike(copy) && !originals.hasUnpinnedTwin(copy, pass);
     }
 
     /** From now on no ack of their streams names them. */

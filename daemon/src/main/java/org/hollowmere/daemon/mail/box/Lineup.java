@@ -41,6 +41,9 @@ final class Lineup {
         final List<byte[]> repeats = new ArrayList<>();
         boolean hasShown;
 
+        /** The first of its letters, if that has been shown without a pin. */
+        long unpinnedSeq = -1;
+
         Waiting(Parcel parcel, Context context) {
             this.parcel = parcel;
             this.context = context;
@@ -64,7 +67,7 @@ final class Lineup {
     private final NoteIndex notes;
     private final List<Waiting> waiting = new ArrayList<>();
     private final Queue<Position> originalsElsewhere = new LinkedBlockingQueue<>(Storage.MAX_RECORDS);
-    private @Nullable StorageFailure refusal;
+    private boolean isHeldUp;
 
     Lineup(long pass, Storage storage, Scratch scratch, ParcelIndex parcels, KeyIndex keys, Election election) {
         this.pass = pass;
@@ -86,7 +89,11 @@ final class Lineup {
         while (shown.isEmpty()
                 && waiting.stream().mapToInt(it -> it.parcel.size()).sum() < MAX_HELD_BYTES
                 && source.step()) shown = settle();
-        if (shown.isEmpty() && refusal != null) throw refusal;
+        if (shown.isEmpty() && isHeldUp)
+            throw new StorageFailure(
+                    StorageFailure.Kind.OVER_QUOTA,
+                    "The mail hosts have had no room to record what is shown.",
+                    "Acknowledge what you have been shown.");
         return shown;
     }
 
@@ -114,7 +121,7 @@ final class Lineup {
                     return asked.getOrDefault(other, false);
                 });
         Set<KeyPin> inTheWay = detachAllBut(chosen);
-        if (refusal == null)
+        if (!isHeldUp)
             asked.forEach((parcel, isStored) -> {
                 if (isStored && !parcel.isInDrop()) originalsElsewhere.offer(parcel);
             });
@@ -128,24 +135,26 @@ final class Lineup {
         return shown;
     }
 
-    /** Returns those for which the hosts have no room. An ack of what follows them would name them, so that has to wait. */
+    /** Returns those for whose record the hosts have no room. What follows them has to wait, since its ack might or might not mean them. */
     private Set<KeyPin> detachAllBut(Set<KeyPin> chosen) throws StorageFailure {
         var repeats = new ArrayList<KeyPin>();
+        var inTheWay = new HashSet<KeyPin>();
         for (Waiting it : waiting) {
             for (KeyPin copy : it.keyed()) {
-                if (chosen.contains(copy) || keys.isAcknowledged(copy) || originals.isDetached(copy)) continue;
-                if (!notes.orBlank(it.parcel).covers(copy.seq())) repeats.add(copy);
+                if (keys.isAcknowledged(copy) || originals.isDetached(copy)) continue;
+                boolean isDecided = election.isDecided(copy, chosen.contains(copy), pass);
+                if ((isDecided && chosen.contains(copy))
+                        || notes.orBlank(it.parcel).covers(copy.seq())) continue;
+                (isDecided ? repeats : inTheWay).add(copy);
             }
         }
-        try {
-            refusal = null;
+        boolean areDetached = MailStore.unlessRefused(() -> {
             election.detach(repeats);
-            return Set.of();
-        } catch (StorageFailure e) {
-            if (!e.isRefusal()) throw e;
-            refusal = e;
-            return new HashSet<>(repeats);
-        }
+            return true;
+        });
+        if (!areDetached) inTheWay.addAll(repeats);
+        isHeldUp = !inTheWay.isEmpty();
+        return inTheWay;
     }
 
     private void show(Waiting it, Set<KeyPin> chosen, Set<KeyPin> inTheWay, List<Shown> shown) throws StorageFailure {
@@ -164,10 +173,13 @@ final class Lineup {
             Object label = it.context.label;
             boolean isNew = it.context.isNew;
             boolean isDetached = false;
+            boolean isUnpinned = false;
             if (letter.digest().length > 0) {
                 KeyPin copy = KeyPin.of(parcel, letter);
-                if (inTheWay.contains(copy)) return;
-                if (keys.isAcknowledged(copy)) continue;
+                boolean wasShown = letter.seq() == it.unpinnedSeq;
+                isUnpinned = inTheWay.contains(copy);
+                if (isUnpinned && (wasShown || !chosen.contains(copy))) return;
+                if (wasShown || keys.isAcknowledged(copy)) continue;
                 isDetached = originals.isDetached(copy);
                 if (isDetached || !(chosen.contains(copy) || note.covers(letter.seq())))
                     it.repeats.add(letter.digest());
@@ -191,6 +203,10 @@ final class Lineup {
             long offset = letter.seq() - parcel.letters().getFirst().seq();
             shown.add(new Shown(
                     message, number.getAsLong() == 0 ? 0 : number.getAsLong() + offset, storage.isRemote() && !isNew));
+            if (isUnpinned) {
+                it.unpinnedSeq = letter.seq();
+                return;
+            }
         }
         parcels.onRead(parcel, pass, it.hasShown, it.repeats);
     }

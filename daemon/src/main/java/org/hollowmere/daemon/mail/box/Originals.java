@@ -29,18 +29,19 @@ record Originals(Scratch scratch) {
     private static final byte[] UNPINNED = {};
     private static final String LIKE_IT = " FROM chosen WHERE digest = ? AND stored_at <= ? AND until >= ?";
 
-    /** The chosen copies of that message: first the one that this pass shows, and then by their pins. */
+    /** The chosen copies of that message: first the one that this pass shows, unless its pin was refused, and then by their pins. */
     List<KeyPin> chosenLike(KeyPin copy, long pass, boolean withOnlyMet) throws StorageFailure {
         byte[] digest = copy.key().digest();
         return scratch.query(
                 "SELECT parcel, stored_at, seq" + LIKE_IT
-                        + " AND (? OR pass OR length(rank)) ORDER BY pass = ? DESC, rank DESC, pass DESC",
+                        + " AND (? OR pass OR length(rank)) ORDER BY pass = ? AND (agreed OR ?) DESC, rank DESC, pass DESC",
                 row -> new KeyPin(new MessageKey(digest, row.getLong(2)), ParcelIndex.position(row), row.getLong(3)),
                 digest,
                 copy.until(),
                 copy.key().storedAt(),
                 withOnlyMet,
-                pass);
+                pass,
+                withOnlyMet);
     }
 
     /** Whether another copy has been chosen or met first, and this one never. */
@@ -53,6 +54,24 @@ record Originals(Scratch scratch) {
     boolean isAgreed(KeyPin copy) throws StorageFailure {
         String sql = "SELECT count(*) FROM chosen WHERE digest = ? AND parcel = ? AND seq = ? AND agreed";
         return scratch.number(sql, copy.key().digest(), copy.parcel(), copy.seq()) > 0;
+    }
+
+    /** Whether this run has pinned any copy of that message. */
+    boolean hasAgreedLike(KeyPin copy) throws StorageFailure {
+        return scratch.number(
+                        "SELECT count(*)" + LIKE_IT + " AND agreed",
+                        copy.key().digest(),
+                        copy.until(),
+                        copy.key().storedAt())
+                > 0;
+    }
+
+    /** Whether that pass has shown another copy of that message, whose pin was refused. */
+    boolean hasUnpinnedTwin(KeyPin copy, long pass) throws StorageFailure {
+        String sql = "SELECT count(*)" + LIKE_IT + " AND pass = ? AND NOT agreed AND NOT (parcel = ? AND seq = ?)";
+        return scratch.number(
+                        sql, copy.key().digest(), copy.until(), copy.key().storedAt(), pass, copy.parcel(), copy.seq())
+                > 0;
     }
 
     boolean hasPinIn(Parcel parcel) throws StorageFailure {

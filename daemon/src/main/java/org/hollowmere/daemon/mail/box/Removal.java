@@ -23,6 +23,7 @@ final class Removal {
 
     private static final int STEP_KEYS = 4096;
     private static final long NO_ACK = -1;
+    private static final long CLOCKS_DIFFER_MILLIS = 10_000;
 
     private final Storage storage;
     private final OwnRecords own;
@@ -80,10 +81,15 @@ final class Removal {
         return hasNamed;
     }
 
-    /** Of a copy that is detached from its stream, or no longer stored. */
+    /** Of a copy that is detached from its stream. */
     void acknowledge(KeyPin copy) throws StorageFailure, Malformed {
         if (!keys.isAcknowledged(copy)) acknowledged.add(copy);
         if (acknowledged.size() >= STEP_KEYS) step();
+    }
+
+    /** Of a copy that is no longer stored, by an ack of its stream up to {@code seq}. */
+    void acknowledgeGone(KeyPin copy, long seq) throws StorageFailure, Malformed {
+        if (copy.seq() == seq || !mayHaveExpired(copy)) acknowledge(copy);
     }
 
     /** Also erases the parcels that have nothing left to keep. */
@@ -105,7 +111,7 @@ final class Removal {
             if (copy.seq() >= upTo || (copy.seq() != last && originals.isDetached(copy))) {
                 isNeeded = true;
             } else if (copy.seq() == last || !originals.isOnlyARepeat(copy)) {
-                acknowledged.add(copy);
+                if (copy.seq() == last || !mayHaveExpired(copy)) acknowledged.add(copy);
             } else if (copy.seq() >= before
                     && storage.isRemote()) { // A file, or an earlier release, hid it without a record.
                 passedOver.add(copy);
@@ -117,6 +123,12 @@ final class Removal {
         else if (upTo > before) notes.add(new Note(row.position(), row.label(), upTo, row.asker()).toItem());
         if (names.size() > Storage.MAX_RECORDS - 2 || notes.size() >= STEP_NOTES || acknowledged.size() >= STEP_KEYS)
             step();
+    }
+
+    /** Readers are shown what follows such a letter without it, so an ack that passes over it does not name it. */
+    private boolean mayHaveExpired(KeyPin copy) {
+        return copy.parcel().isInDrop()
+                && storage.drop().orElseThrow().keepsUntil(copy.parcel()) <= networkTime + CLOCKS_DIFFER_MILLIS;
     }
 
     private void erase(Row row) throws StorageFailure {

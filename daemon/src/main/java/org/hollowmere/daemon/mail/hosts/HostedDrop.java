@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail.hosts;
 
+import org.hollowmere.daemon.mail.drop.DropFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +121,11 @@ public final class HostedDrop implements Drop {
             return since;
         });
         return opening;
+    }
+
+    @Override
+    public long keepsUntil(Position letter) {
+        return DropFormat.until(letter);
     }
 
     @Override
