@@ -17,5 +17,5 @@ A host signs for a parcel and then denies it. The other signer is cut off before
 
 **Cost.** A receipt waits for the third host for up to half a round trip. While a host is down or slow, or the way is congested, it takes a second round trip. [The figures](../decisions/what-an-ack-names.md#what-it-costs) are with those for pins. Tombstones are not compacted while a host is down.
 
-**What a liar can still do,** by reading. While the honest signer is silent it can withhold a parcel, or the record that a copy is detached. A reader may then go past the gap. If it sends an ack from beyond the gap on a later connection, that names the message too.
+**What a liar can still do,** by reading. While the honest signer is silent it can withhold the record that a copy is detached. An ack from beyond that copy on a later connection then names it too. (It could also [withhold a parcel](twin-reader-skips-a-message.md), which is mended.)
 To prevent that, such an ack would have to wait for all three hosts. Parcels of bac96f4a have no signed list.

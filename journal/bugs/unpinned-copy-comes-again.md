@@ -2,7 +2,7 @@
 
     Findings: C5
     Status: fixed
-    Test: DropStoriesTest.aMessageThatWasShownAtFullHostsDoesNotComeAgainAsItsResend, hostsThatRefusePinsCanBeEmptied
+    Test: DropStoriesTest.aMessageThatWasShownAtFullHostsDoesNotComeAgainAsItsResend, MailboxStoriesTest.hostsThatRefusePinsCanBeEmptied
     Found by: a model reading its own change to 9300dcf1, and MailSearchTest, seed 100232, at ca6302b1
 
 Hosts refuse pins when they have under 2 MiB left, or a revoked token has used its slack. Keyed mail is then shown without one. Another run could choose its resend, and detach the first. An ack that only passed over the first then spared both, and the resend was shown.

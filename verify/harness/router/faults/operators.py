@@ -64,6 +64,11 @@ async def make_mailbox(router: Router, name: str, **place: object) -> None:
 
 async def take_mail(router: Router, name: str, expected: int, **place: object) -> list[str]:
     """Acknowledges all that is shown. Returns the answers to that, or the error of `open`."""
+    return [answer for _, answer in await take_named_mail(router, name, expected, **place)]
+
+
+async def take_named_mail(router: Router, name: str, expected: int, **place: object) -> list[tuple[str, str]]:
+    """The same, with each message's name before its answer."""
     events: list[Entry] = []
 
     def shown() -> list[Entry]:
@@ -71,10 +76,10 @@ async def take_mail(router: Router, name: str, expected: int, **place: object) -
 
     async with Conn(router, name, events.append) as conn:
         if not (reply := await conn.call("open", name=name, mailbox=True, **place)).get("ok"):
-            return [code(reply)]
+            return [("", code(reply))]
         await until(lambda: len(shown()) >= expected, OUTCOME_S)
         await sleep(5)  # For any that should not be there.
-        return [code(await conn.ack(e)) for e in shown()]
+        return [(e.msg, code(await conn.ack(e))) for e in shown()]
 
 
 async def issue_token(name: str, *options: object) -> str:

@@ -6,12 +6,13 @@ from collections.abc import AsyncIterator
 
 from common.application import address, ask
 from common.disks import fill, free
-from common.history import fact, span
-from router.faults.operators import issue_token, make_mailbox, status_with, take_mail
+from common.history import fact, ids, span
+from common.settings import rng
+from router.faults.operators import issue_token, make_mailbox, status_with, take_mail, take_named_mail
 from router.faults.victims import bounce
 from router.messages import single
 from router.nemeses import nemesis
-from router.state import Conn, run
+from router.state import MARK, Conn, run
 
 RULE, LONG = "no-room-at-hosts", 100_000
 NOTICE_S = 5  # For a host to see that its disk has changed.
@@ -33,13 +34,25 @@ async def _read(name: str, count: int) -> None:
     fact(RULE, f"{name} is read and acknowledged", await take_mail(run.ends[-1], name, count), ["ok"] * count)
 
 
-async def _overfill(conn: Conn, name: str, room: int) -> None:
-    """It must take what fits, to within one message, and refuse the rest."""
+async def _overfill(conn: Conn, name: str, room: int, is_drop: bool = False) -> None:
+    """It must take what fits, to within one message, refuse the rest, and show just what it took.
+
+    No sender can take back a letter that one host of a drop had room for. It is `unknown`, and may be shown once.
+    """
     fits = room // LONG
-    outcomes = [await single(conn, name, LONG, "scratch") for _ in range(fits + 3)]
+    ends = {}
+    for _ in range(fits + 3):
+        msg = f"{(label := f'x{next(ids)}')}/0"
+        data = f"{msg}\n".encode() + MARK + rng.randbytes(LONG)
+        ends[msg] = await conn.post(label, name, data, f"k{next(ids)}", msg=msg, size=LONG, use="scratch")
+        conn.call("close", stream=label)
+    outcomes = [end.reason or end.error or end.event for end in ends.values()]
     allowed = (["delivered"] * n + ["peer_full"] * (len(outcomes) - n) for n in (fits - 1, fits, fits + 1))
     fact(RULE, f"{name} fills", outcomes, *allowed)
-    await _read(name, outcomes.count("delivered"))
+    read = await take_named_mail(run.ends[-1], name, outcomes.count("delivered"))
+    in_doubt = {msg for msg, _ in read if is_drop and msg in ends and ends[msg].outcome == "unknown"}
+    expected = [(msg, "ok") for msg, end in ends.items() if end.event == "delivered" or msg in in_doubt]
+    fact(RULE, f"{name} is read and acknowledged", read, expected)
     await _expect("once it is read", conn, name, "delivered")
 
 
@@ -62,7 +75,7 @@ async def full_drop() -> None:
     name = "vault-hosted-drop"
     async with _writer_to(name, hosts=await issue_token("drop", "--quota-mib", 2)) as conn:
         own, address[name] = address[name], (await ask(run.ends[-1], "open", name=name, mailbox=True))["drop"]
-        await _overfill(conn, name, 1 << 19)
+        await _overfill(conn, name, 1 << 19, is_drop=True)
         address[name] = own
 
 

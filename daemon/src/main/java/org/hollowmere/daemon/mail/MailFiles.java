@@ -5,10 +5,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.Placement.Unsuitable;
@@ -48,7 +52,18 @@ final class MailFiles {
     /** The mailboxes whose file has been there since the router started. */
     private final Set<String> hadAFile = ConcurrentHashMap.newKeySet();
 
+    /** Those whose token the disk has refused, each with that token. */
+    private final Map<String, Plan> unsaved = new ConcurrentHashMap<>();
+
+    private final Consumer<String> onUnsaved;
+
     MailFiles(DataDirectory directory, long quotaBytes) {
+        this(directory, quotaBytes, _ -> {});
+    }
+
+    /** @param onUnsaved is told, on any thread, of a name that needs {@link #saveAgain} */
+    MailFiles(DataDirectory directory, long quotaBytes, Consumer<String> onUnsaved) {
+        this.onUnsaved = onUnsaved;
         this.directory = directory;
         this.quotaBytes = quotaBytes;
     }
@@ -128,8 +143,21 @@ final class MailFiles {
         }
     }
 
+    /** False if the disk still refuses its token. */
+    synchronized boolean saveAgain(String name) {
+        Plan plan = unsaved.get(name);
+        if (plan != null) trySave(plan, Objects.requireNonNull(plan.token()));
+        return !unsaved.containsKey(name);
+    }
+
+    /** It does not wait. */
+    List<String> unsavedNames() {
+        return unsaved.keySet().stream().sorted().toList();
+    }
+
     /** Its storage is closed. */
-    void delete(String name) throws Problem, IOException {
+    synchronized void delete(String name) throws Problem, IOException {
+        unsaved.remove(name);
         directory.markMailbox(name, false);
         if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
         if (Files.exists(unpublishedMark(name))) PrivateFiles.delete(unpublishedMark(name));
@@ -286,10 +314,14 @@ final class MailFiles {
     }
 
     /** The mail is safe without it. A mailbox that is moving saves its token itself, once it is known to fit. */
-    private void trySave(Plan plan, Token token) {
+    private synchronized void trySave(Plan plan, Token token) {
         try {
             if (Files.notExists(directory.mailFile(plan.name()))) save(plan, token);
+            unsaved.remove(plan.name());
         } catch (Problem | IOException e) {
+            var wanted = new Plan(plan.name(), plan.keys(), token, false, plan.publishes());
+            if (unsaved.put(plan.name(), wanted) != null) return;
+            onUnsaved.accept(plan.name());
             LoggerFactory.getLogger("mail")
                     .warn("Cannot save a mailbox's token, so the next start may need it again: {}", e.getMessage());
         }

@@ -498,6 +498,45 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void aParcelThatWasOnItsWayWhenAPagePassedItComesBeforeItsSuccessor() throws Exception {
+        var isWriting = new CompletableFuture<Boolean>();
+        var released = new CompletableFuture<Boolean>();
+        network.tap = (_, _, request) -> {
+            if (request.length < 100_000) return;
+            isWriting.complete(true);
+            released.join();
+        };
+        Arrival file = stored(INCOMING, 0, "x".repeat(100_000));
+        var verdicts = CompletableFuture.supplyAsync(() -> storeAt(HOUR, file), Thread::startVirtualThread);
+        isWriting.join();
+        for (int other = 2; other < 6; other++) storeAt(HOUR, stored(StreamLabels.of(other), 0, "x".repeat(7000)));
+        try (var twin = new MailStore(open())) {
+            MailStore.Pass pass = twin.newPass();
+            var shown = new ArrayList<>(pass.read());
+            released.complete(true);
+            assertThat(verdicts.join()).containsExactly(SAFE);
+            storeAt(
+                    HOUR,
+                    new Arrival(
+                            stored(INCOMING, 1, "caption").stored(),
+                            file.key(),
+                            file.deadline(),
+                            0,
+                            file.lastParcel()));
+
+            while (shown.addAll(pass.read())) {}
+
+            assertThat(shown)
+                    .map(MailStore.Shown::message)
+                    .filteredOn(it -> it.stream().equals(INCOMING))
+                    .map(StoredMessage::seq)
+                    .containsExactly(0L, 1L);
+        } finally {
+            released.complete(true);
+        }
+    }
+
+    @Test
     void twoRoutersDoNotEachEraseTheOthersCopyOfAMessage() throws Exception {
         try (var twin = new MailStore(open())) {
             for (MailStore run : List.of(store, twin)) assertThat(run.warmUp()).isTrue();
@@ -666,6 +705,24 @@ class HostedMailTest extends MailStories {
         }
         assertThat(files.plan("box", Placement.AS_BEFORE).token()).isNotNull();
         assertThat(Mail.everythingIn(here)).contains("in the backup");
+    }
+
+    @Test
+    void aTokenThatTheDiskHasRefusedIsSavedLater(@TempDir Path here) throws Exception {
+        var directory = new DataDirectory(here);
+        var unsaved = new CopyOnWriteArrayList<String>();
+        var files = new MailFiles(directory, QUOTA, unsaved::add);
+        try (Storage hosted = moveWith(files, Token.issue(group.root, firstHosts, "tenant", quota))) {
+            Files.createDirectory(directory.hostsFile("box"));
+            hosted.probe();
+        }
+        assertThat(unsaved).containsExactly("box").isEqualTo(files.unsavedNames());
+        assertThat(files.saveAgain("box")).isFalse();
+
+        Files.delete(directory.hostsFile("box"));
+
+        assertThat(files.saveAgain("box")).isTrue();
+        assertThat(files.plan("box", Placement.AS_BEFORE).token()).isNotNull();
     }
 
     @Test

@@ -91,7 +91,7 @@ final class Mail {
 
     /** On a stream of the reader that connected at that time. */
     static Arrival forReader(long cameAt, Arrival arrival) {
-        return new Arrival(arrival.stored(), arrival.key(), arrival.deadline(), cameAt);
+        return new Arrival(arrival.stored(), arrival.key(), arrival.deadline(), cameAt, arrival.lastParcel());
     }
 
     /** It passes when the clock says a minute. */

@@ -25,6 +25,8 @@ import org.hollowmere.store.wire.Suite;
 final class DrawnMailStory {
     private static final int STEPS = 150;
 
+    private static final List<Integer> SIZES = List.of(10_000, 50_000, 50_000, 400_000);
+
     private final World world;
     private final RandomGenerator random;
     private final MailModel model;
@@ -114,8 +116,8 @@ final class DrawnMailStory {
         } else if (oneIn(4)) {
             router.grant(1000);
             world.sleep(10);
-            if (router.hasReader()) router.connection().shown.forEach(router::ack);
-            if (oneIn(2)) router.delete();
+            if (router.hasReader() && !oneIn(4)) router.connection().shown.forEach(router::ack);
+            if (oneIn(2)) router.delete(oneIn(2) ? new Placement.Hosts(token) : null);
         } else if (oneIn(4) && !router.hasFile()) {
             router.restart();
             router.machine.kill();
@@ -141,7 +143,7 @@ final class DrawnMailStory {
             inflows.add(router.new Inflow(sender.keys.address(Suite.crypto()), oneIn(2)));
         MailRouter.Inflow inflow = pick(latest(inflows));
         for (int count = random.nextInt(1, 5); count > 0 && inflow.isOpen(); count--)
-            inflow.send(model.onSent("m" + ++names, drawMail()), oneIn(8) ? 50_000 : 20);
+            inflow.send(model.onSent("m" + ++names, drawMail()), oneIn(8) ? pick(SIZES) : 20);
     }
 
     private Sender.Sent sendByDrop(String label, Mail mail) throws Exception {

@@ -481,28 +481,6 @@ class DropStoriesTest {
     }
 
     @Test
-    void hostsThatRefusePinsCanBeEmptied() throws Exception {
-        tell(world -> {
-            var owner = new Owner(world, world.token(QUOTA));
-            DropAddress drop = owner.goAway();
-            var sender = new Sender(world);
-            for (int i = 0; i < 3; i++) sender.send("s", drop, 0, "key" + i);
-            sender.awaitOutcomes();
-            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(9L << 20));
-            world.sleep(10);
-
-            owner = owner.onAnotherMachine();
-            for (int i = 1; i <= 3; i++) {
-                assertThat(owner.readAll()).hasSize(i);
-                owner.ack(owner.read.getLast());
-            }
-
-            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
-            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isZero();
-        });
-    }
-
-    @Test
     void anAckFromBeyondAGapSparesTheResendOfWhatHasExpired() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));

@@ -46,6 +46,9 @@ final class MailModel {
 
         long expiresAt = NEVER;
 
+        /** Those before it on its stream to the mailbox's address. */
+        List<Copy> before = List.of();
+
         Copy(String text, Mail mail) {
             this.text = text;
             this.mail = mail;
@@ -79,6 +82,10 @@ final class MailModel {
             log(this + " is shown " + text + " " + mail.key + " as " + message.stream() + "/" + message.seq());
             for (Showing before : shown)
                 check(!before.stream.equals(message.stream()) || before.seq < message.seq(), "out of order", text);
+            for (Copy earlier : copy.before) {
+                boolean isDue = earlier.mail.key.isEmpty() && acks.stream().noneMatch(it -> it.mayName(earlier.mail));
+                check(!isDue || shown.stream().anyMatch(it -> it.copy == earlier), "skipped", earlier.text);
+            }
             for (Question it : questions) {
                 boolean hasLabel = it.asker.equals(this) && it.label.equals(message.stream());
                 check(!hasLabel || it.answers.contains(copy), "under another's label", text);
@@ -116,8 +123,7 @@ final class MailModel {
 
         void checkHasSeenAll() {
             for (Copy copy : byText.values()) {
-                boolean isOwed = copy.storedUntil > world.now() && acks.stream().noneMatch(it -> it.mayName(copy.mail));
-                check(!isOwed || shown.stream().anyMatch(it -> it.copy.mail == copy.mail), "lost", copy.text);
+                check(!isOwed(copy) || shown.stream().anyMatch(it -> it.copy.mail == copy.mail), "lost", copy.text);
             }
         }
 
@@ -202,9 +208,18 @@ final class MailModel {
     final class Deletion {
         private final BooleanSupplier isAtWork;
 
+        private final List<Copy> stored =
+                byText.values().stream().filter(it -> it.storedUntil > 0).toList();
+
         Deletion(BooleanSupplier isAtWork) {
             this.isAtWork = isAtWork;
             deletions.add(this);
+        }
+
+        void onDone(boolean hasDrop) {
+            for (Copy copy : stored)
+                check(!isOwed(copy) || (!hasDrop && copy.expiresAt != NEVER), "deleted with its mail", copy.text);
+            onEnded(true);
         }
 
         void onEnded(boolean mayHaveErased) {
@@ -257,6 +272,10 @@ final class MailModel {
 
     void check(boolean holds, String otherwise, String subject) {
         if (!holds) throw new AssertionError(otherwise + ": " + subject + history);
+    }
+
+    private boolean isOwed(Copy copy) {
+        return copy.storedUntil > world.now() && acks.stream().noneMatch(it -> it.mayName(copy.mail));
     }
 
     private boolean mayBeForgotten(Mail mail) {

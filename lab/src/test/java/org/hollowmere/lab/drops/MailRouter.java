@@ -134,6 +134,7 @@ final class MailRouter {
         void send(MailModel.Copy copy, int size) {
             long seq = sent.size();
             long deadline = loop.now() + 45_000;
+            copy.before = List.copyOf(sent);
             sent.add(copy);
             log("gets " + copy.text + " as " + seq + " after " + sent.getFirst().text);
             var message = new Message(Arrays.copyOf(Bytes.ascii(copy.text), size), Bytes.ascii(copy.mail.key));
@@ -204,16 +205,18 @@ final class MailRouter {
     }
 
     void open(Placement where) {
-        request(
-                "opens " + where.getClass().getSimpleName(),
-                () -> mailboxes.open(
-                        NAME,
-                        where,
-                        mailbox -> {
-                            isBusy = false;
-                            application = new Application(mailbox);
-                        },
-                        this::onRefused));
+        request("opens " + where.getClass().getSimpleName(), () -> beginOpen(where));
+    }
+
+    private void beginOpen(Placement where) {
+        mailboxes.open(
+                NAME,
+                where,
+                mailbox -> {
+                    isBusy = false;
+                    application = new Application(mailbox);
+                },
+                this::onRefused);
     }
 
     /** Waits until a new reader has been shown all that there is. */
@@ -231,19 +234,22 @@ final class MailRouter {
         request("leaves", () -> isBusy = false);
     }
 
-    void delete() {
+    /** @param andOpen for an {@code open} that is pipelined behind it */
+    void delete(@Nullable Placement andOpen) {
         request("deletes", () -> {
+            boolean hasDrop = !hasFile();
             MailModel.Deletion deletion = model.new Deletion(loop::isAlive);
             mailboxes.delete(
                     NAME,
                     () -> {
-                        isBusy = false;
-                        deletion.onEnded(true);
+                        isBusy &= andOpen != null;
+                        deletion.onDone(hasDrop);
                     },
                     failure -> {
-                        onRefused(failure);
+                        if (andOpen == null) onRefused(failure);
                         deletion.onEnded(!(failure instanceof Mailboxes.NotEmpty));
                     });
+            if (andOpen != null) beginOpen(andOpen);
         });
     }
 

@@ -73,6 +73,10 @@ final class World {
             return running != null && machine.isRunning() && running.standing().state() == Standing.State.SERVING;
         }
 
+        long records() {
+            return Objects.requireNonNull(running).status().records();
+        }
+
         long lettersIn(DropAddress drop, int kind) throws IOException {
             Selection letters = Selection.of(List.of(kind), List.of(drop.key().letters()));
             return Objects.requireNonNull(running)

@@ -64,5 +64,8 @@ public interface Drop {
     /** The time at which that letter expires. */
     long keepsUntil(Position letter);
 
+    /** Whether letters wait behind one that two hosts have confirmed, and that none of those which answer shows. */
+    boolean lacksLetter();
+
     Walk walk();
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
@@ -27,6 +28,7 @@ final class Intake {
     private final Map<Position, Deadline> deadlines = new HashMap<>();
     private final Map<String, Parcel> byStream = new HashMap<>();
 
+    private final Map<Position, AtomicReference<Position>> previous = new HashMap<>();
     private final Set<String> broken = new HashSet<>();
     /** Those with a parcel. What a stream has before that is confirmed by its key, whatever becomes of the write. */
     private final List<Integer> dependOnTheWrite = new ArrayList<>();
@@ -57,6 +59,7 @@ final class Intake {
             else own.onFailed(parcel, !failure.wroteNothing());
         }
         parcels.removeIf(parcel -> failures.containsKey(parcel.label().toString()));
+        for (Parcel parcel : parcels) previousOf(parcel).set(parcel.position());
         for (int index : dependOnTheWrite) {
             StorageFailure failure = failures.get(arrivals.get(index).stored().stream());
             if (failure != null) verdicts.set(index, Verdict.of(failure));
@@ -86,6 +89,7 @@ final class Intake {
             Parcel parcel = parcelFor(message, arrival.readerCameAt());
             parcel.letters().add(new Parcel.Letter(message.seq(), digest, message.data()));
 
+            previous.put(parcel.position(), arrival.lastParcel());
             deadlines.merge(parcel.position(), arrival.deadline(), (a, b) -> a.millisLeft() <= b.millisLeft() ? a : b);
         }
         if (verdict == Verdict.SAFE && byStream.containsKey(message.stream())) dependOnTheWrite.add(verdicts.size());
@@ -106,7 +110,14 @@ final class Intake {
     /** The clock is read last, so a freeze makes the recorded deadline later than the one that the receipt is judged by. */
     private Parcel withAttempt(Parcel parcel) {
         long left = Objects.requireNonNull(deadlines.get(parcel.position())).millisLeft();
-        return parcel.with(new Parcel.Attempt(left + clock.getAsLong(), own.decidedUpTo()));
+        return parcel.with(new Parcel.Attempt(
+                left + clock.getAsLong(),
+                own.decidedUpTo(),
+                Objects.requireNonNull(previousOf(parcel).get())));
+    }
+
+    private AtomicReference<Position> previousOf(Parcel parcel) {
+        return Objects.requireNonNull(previous.get(parcel.position()));
     }
 
     /** One of two signers may lie. So unless all have signed, a second write tells later runs that the parcel had its receipt. */

@@ -48,6 +48,9 @@ public final class LogRecovery {
         /** As {@link Storage#retract}, and writes that record in the same request. */
         void retract(List<Name> names, Item record) throws StorageFailure;
 
+        /** Of these parcels, those that are not proven to be erased. */
+        List<Position> notErased(List<Position> parcels) throws StorageFailure;
+
         /** A short page, for which the third host is given some time too. */
         Survey survey(Section section, Position after) throws StorageFailure;
 
@@ -157,6 +160,27 @@ public final class LogRecovery {
             });
         }
         return admitted;
+    }
+
+    /**
+     * Of these parcels, which have had receipts, the first that is still stored. A listing can lack it, since its pages are no
+     * snapshot, and since one of its two hosts may lie. It fails if only a silent host could tell.
+     */
+    Optional<Position> firstStored(List<Position> parcels) throws StorageFailure, Malformed {
+        for (Position parcel : hosts.notErased(parcels)) {
+            Survey survey = hosts.survey(Section.PARCELS, parcel.withCount(parcel.count() - 1));
+            List<Item> found = survey.page.items().stream()
+                    .filter(it -> it.name().position().equals(parcel))
+                    .toList();
+            if (!found.isEmpty() && (own.has(parcel) || !admit(found).isEmpty())) return Optional.of(parcel);
+            boolean mayBeLost = hosts.continuity().since() >= 1000 * parcel.began();
+            if (!survey.isOfAll && !mayBeLost)
+                throw new StorageFailure(
+                        StorageFailure.Kind.UNAVAILABLE,
+                        "Mail waits for an earlier message, which no host that answers has shown.",
+                        "Tell the hosts' operator if this lasts.");
+        }
+        return Optional.empty();
     }
 
     /** Closes other runs' logs as far as the first listing allows, in one round trip. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.wire.Malformed;
@@ -43,10 +44,16 @@ public final class MailStore implements AutoCloseable {
      * A message that is to be stored.
      *
      * @param readerCameAt if a reader chose the label, the network's time at which it connected. Otherwise 0.
+     * @param lastParcel the last of its stream that was confirmed. All messages of the stream share it.
      */
-    public record Arrival(StoredMessage stored, byte[] key, Deadline deadline, long readerCameAt) {
+    public record Arrival(
+            StoredMessage stored,
+            byte[] key,
+            Deadline deadline,
+            long readerCameAt,
+            AtomicReference<Position> lastParcel) {
         public Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
-            this(stored, key, deadline, 0);
+            this(stored, key, deadline, 0, new AtomicReference<>(Position.START));
         }
 
         public int size() {
@@ -186,7 +193,7 @@ public final class MailStore implements AutoCloseable {
                 after = Position.START;
             }
             if (inOthers) {
-                after = list(after, false, this::show);
+                after = list(after, id, false, this::show);
                 inOthers = !after.equals(Position.START);
                 return true;
             }
@@ -260,7 +267,7 @@ public final class MailStore implements AutoCloseable {
         @Override
         public Position index(Position after) throws StorageFailure, Malformed {
             if (!storage.isRemote() && hasIndexedOthers) return Position.START;
-            return list(after, storage.isRemote(), parcels::add);
+            return list(after, 0, storage.isRemote(), parcels::add);
         }
     }
 
@@ -335,6 +342,8 @@ public final class MailStore implements AutoCloseable {
     public List<Verdict> store(List<Arrival> arrivals, LongSupplier networkTime, Consumer<StorageFailure> onTrouble) {
         var intake = new Intake(storage, own, keys, networkTime);
         List<Verdict> verdicts = intake.store(arrivals, onTrouble);
+        // Hosts may lose a parcel in a break of which this run has not heard, so there each resend is stored.
+        if (storage.isRemote()) return verdicts;
         try {
             for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel);
         } catch (StorageFailure e) {
@@ -363,7 +372,7 @@ public final class MailStore implements AutoCloseable {
     public boolean warmUp() throws StorageFailure {
         return checked(() -> {
             load();
-            if (!hasIndexedOthers) warmUpTo = list(warmUpTo, false, parcels::add);
+            if (!hasIndexedOthers) warmUpTo = list(warmUpTo, 0, false, parcels::add);
             return hasIndexedOthers;
         });
     }
@@ -471,8 +480,11 @@ public final class MailStore implements AutoCloseable {
 
     /** Whether it holds no message that a reader would be shown. There must be no reader. */
     public boolean isEmpty() throws StorageFailure {
+        if (storage.isRemote()) listAgain();
         var pass = new Pass(passes.incrementAndGet());
-        return pass.read().isEmpty() && pass.readDrop().isEmpty();
+        return pass.read().isEmpty()
+                && pass.readDrop().isEmpty()
+                && storage.drop().filter(Drop::lacksLetter).isEmpty();
     }
 
     /** Of a mailbox that is being deleted: its keys and notes. Mail that has come meanwhile is left. */
@@ -559,15 +571,27 @@ public final class MailStore implements AutoCloseable {
     }
 
     /** Reads a page of other runs' parcels, and maybe this one's. Returns where to go on, or the start once there are no more. */
-    private Position list(Position after, boolean withOwn, ParcelReader reader) throws StorageFailure, Malformed {
+    private Position list(Position after, long pass, boolean withOwn, ParcelReader reader)
+            throws StorageFailure, Malformed {
         Page page = storage.list(Section.PARCELS, after);
+        var found = new ArrayList<Parcel>();
         var others = new ArrayList<Item>();
         for (Item item : page.items()) {
             if (!own.has(item.name().position())) others.add(item);
-            else if (withOwn) reader.take(Parcel.of(item));
+            else if (withOwn) found.add(Parcel.of(item));
         }
-        if (recovery == null) for (Item item : others) reader.take(confirmed(Parcel.of(item)));
-        else for (Parcel parcel : recovery.admit(others)) reader.take(parcel);
+        if (recovery == null) {
+            for (Item item : others) found.add(confirmed(Parcel.of(item)));
+        } else {
+            found.addAll(recovery.admit(others));
+            Position skipped =
+                    recovery.firstStored(parcels.unmetBefore(found, pass)).orElse(null);
+            if (skipped != null) {
+                storage.forget(Section.PARCELS);
+                return skipped.withCount(0);
+            }
+        }
+        for (Parcel parcel : found) reader.take(parcel);
         if (!page.more()) {
             if (recovery != null) recovery.onAllListed();
             hasIndexedOthers = true;

@@ -30,9 +30,12 @@ record Parcel(
     static final int LETTER_OVERHEAD = 32;
 
     private static final int VERSION = 1;
-    private static final int VERSION_WITH_ATTEMPT = 2;
-    private static final int VERSION_WITH_BOTH = 3;
-    private static final int VERSION_WITH_ASKER = 4;
+
+    // Each adds so much to the version.
+    private static final int HAS_ATTEMPT = 1;
+    private static final int HAS_ASKER = 2;
+    private static final int HAS_PREVIOUS = 4;
+
     private static final int BYTES_ON_DISK = 8 << 10;
 
     /** @param digest of its key, or empty */
@@ -43,8 +46,9 @@ record Parcel(
      *
      * @param deadline by the network's time. It has had no receipt after that.
      * @param settledUpTo each of its writer's parcels up to this count is on two hosts, or void, or was never written
+     * @param previous the parcel before it on its stream, which has had its receipt. It is the start if none is known.
      */
-    record Attempt(long deadline, long settledUpTo) {}
+    record Attempt(long deadline, long settledUpTo, Position previous) {}
 
     /** With no letters yet. */
     Parcel(Position position, Object label, Address from, long storedAt) {
@@ -63,6 +67,10 @@ record Parcel(
         return new Parcel(position, label, from, storedAt, letters, asker, first);
     }
 
+    Position previous() {
+        return attempt == null ? Position.START : attempt.previous;
+    }
+
     Note blankNote() {
         return new Note(position, label.toString(), 0, asker());
     }
@@ -70,13 +78,14 @@ record Parcel(
     /** Its record, after its note if it needs one from the start. */
     List<Item> toItems() {
         boolean hasAsker = !asker.equals(Asker.UNKNOWN);
-        int inFile = hasAsker ? VERSION_WITH_ASKER : VERSION;
-        int atHosts = hasAsker ? VERSION_WITH_BOTH : VERSION_WITH_ATTEMPT;
-        var out = new WireWriter(size()).u8(attempt == null ? inFile : atHosts).flag(label instanceof Long);
+        boolean hasPrevious = !previous().equals(Position.START);
+        int parts = (attempt != null ? HAS_ATTEMPT : 0) + (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
+        var out = new WireWriter(size()).u8(VERSION + parts).flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
         if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
-        if (hasAsker) out.bytes(asker().toBytes());
+        if (hasPrevious) out.bytes(previous().toBytes());
+        if (hasAsker) out.bytes(asker.toBytes());
         for (Letter letter : letters) {
             out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
             out.u32(letter.data.length).bytes(letter.data);
@@ -113,7 +122,7 @@ record Parcel(
 
     /** A little more than its length as bytes. */
     int size() {
-        return (attempt == null && asker.equals(Asker.UNKNOWN) ? 64 : 96)
+        return (attempt == null && asker.equals(Asker.UNKNOWN) ? 64 : 112)
                 + 3 * label.toString().length()
                 + letters.stream()
                         .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
@@ -122,14 +131,16 @@ record Parcel(
 
     static Parcel of(Item item) throws Malformed {
         var in = new WireReader(item.body());
-        int version = Encoding.version(in, VERSION, VERSION_WITH_ASKER);
+        int parts = Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS) - VERSION;
+        if ((parts & (HAS_ATTEMPT | HAS_PREVIOUS)) == HAS_PREVIOUS)
+            throw new Malformed("only hosts keep a previous parcel");
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
         Address from = new Address(in.bytes(Address.SIZE));
         long storedAt = in.i64();
-        Attempt attempt = version == VERSION_WITH_ATTEMPT || version == VERSION_WITH_BOTH
-                ? new Attempt(in.i64(), in.i64())
-                : null;
-        Asker asker = version >= VERSION_WITH_BOTH ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
+        Attempt attempt = (parts & HAS_ATTEMPT) == 0
+                ? null
+                : new Attempt(in.i64(), in.i64(), (parts & HAS_PREVIOUS) == 0 ? Position.START : Position.read(in));
+        Asker asker = (parts & HAS_ASKER) != 0 ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
         if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
         var letters = new ArrayList<Letter>();
         do

@@ -2,8 +2,10 @@ package org.hollowmere.daemon.mail.box;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.daemon.mail.box.MailStore.Shown;
@@ -63,6 +65,7 @@ final class ParcelIndex {
     private long nextNumber = 1;
     private long erasures;
     private volatile boolean hasHadGap;
+    private volatile boolean hasHadLink;
 
     ParcelIndex(Storage storage, Scratch scratch, OwnRecords own) {
         this.storage = storage;
@@ -97,6 +100,21 @@ final class ParcelIndex {
     boolean hasMet(Position parcel, long pass) throws StorageFailure {
         return scratch.number("SELECT count(*) FROM parcels WHERE position = ? AND pass >= ?", parcel, pass) > 0
                 || wasErased(parcel);
+    }
+
+    /** The parcels that come before these on their streams, and that the pass has not met. */
+    List<Position> unmetBefore(List<Parcel> page, long pass) throws StorageFailure {
+        var previous = new TreeSet<Position>();
+        page.forEach(it -> previous.add(it.previous()));
+        page.forEach(it -> previous.remove(it.position()));
+        previous.remove(Position.START);
+        var unmet = new ArrayList<Position>();
+        for (Position parcel : previous) if (!hasMet(parcel, pass)) unmet.add(parcel);
+        return unmet;
+    }
+
+    boolean isFirstOfItsStream(Row row) throws StorageFailure {
+        return scratch.number("SELECT min(id) FROM parcels WHERE stream = ?", row.stream()) == row.id();
     }
 
     boolean isStored(Position parcel, long pass) throws StorageFailure {
@@ -158,6 +176,12 @@ final class ParcelIndex {
         scratch.update("UPDATE parcels SET spent = 0 WHERE position = ?", parcel);
     }
 
+    /** It counts as spent again once the parcel before it is erased. */
+    void onSpentOnceFirst(Position parcel) throws StorageFailure {
+        scratch.update("UPDATE parcels SET spent = NULL WHERE position = ?", parcel);
+        hasHadLink = true;
+    }
+
     void onAcknowledged(MessageKey key) throws StorageFailure {
         Object digest = key.digest();
         scratch.update(
@@ -177,6 +201,10 @@ final class ParcelIndex {
     void onErased(Position parcel) throws StorageFailure {
         try (var _ = turns.take()) {
             rememberErasure(parcel);
+            if (hasHadLink) scratch.update("""
+                UPDATE parcels SET spent = 1 WHERE spent IS NULL AND id = (
+                    SELECT (SELECT min(id) FROM parcels WHERE stream = it.stream AND id > it.id)
+                    FROM parcels it WHERE position = ?)""", parcel);
             scratch.update("DELETE FROM parcels WHERE position = ?", parcel);
             notes.remove(parcel);
         }

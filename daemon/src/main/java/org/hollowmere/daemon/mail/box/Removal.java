@@ -104,6 +104,9 @@ final class Removal {
     private void settle(Row row, long last) throws StorageFailure, Malformed {
         long before = noted.on(row.position()).map(Note::acknowledged).orElse(0L);
         long upTo = Math.max(before, Math.min(last, row.end() - 1) + 1);
+        // Readers take its erasure for that of all before it.
+        boolean isLink =
+                last == NO_ACK && storage.isRemote() && !row.position().isInDrop() && !parcels.isFirstOfItsStream(row);
         boolean isNeeded = row.unkeyedEnd() > upTo;
         for (KeyPin copy : KeyPin.parse(row.keyed())) {
             if (isNeeded && copy.seq() >= upTo) break;
@@ -118,7 +121,8 @@ final class Removal {
                 isNeeded = true;
             }
         }
-        if (!isNeeded) erase(row);
+        if (!isNeeded && isLink) parcels.onSpentOnceFirst(row.position());
+        else if (!isNeeded) erase(row);
         else if (last == NO_ACK) parcels.onNotSpent(row.position());
         else if (upTo > before) notes.add(new Note(row.position(), row.label(), upTo, row.asker()).toItem());
         if (names.size() > Storage.MAX_RECORDS - 2 || notes.size() >= STEP_NOTES || acknowledged.size() >= STEP_KEYS)

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail.hosts;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -89,6 +90,12 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
 
     /** The predecessors for which letters wait. Past its bound, those wait for the next poll. */
     private final Set<Position> awaited = new HashSet<>();
+
+    /** For a stream, the letter that it waits for, which hosts may have lost or never have stored. It has the same bound. */
+    private final Map<Long, Position> maybeLost = new HashMap<>();
+
+    /** Those of them that a later letter has shown to have had a receipt. */
+    private final Set<Position> lost = new HashSet<>();
 
     /** By the network's time, once it has taken a step. */
     private long beganAt;
@@ -250,8 +257,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         DISCARD
     }
 
-    private static Verdict judge(Candidate letter, Map<Position, Fate> fates, long now, Drop.Sink sink)
-            throws StorageFailure {
+    private Verdict judge(Candidate letter, Map<Position, Fate> fates, long now, Drop.Sink sink) throws StorageFailure {
         if (letter.opened == null) return Verdict.DISCARD;
         if (follows(letter, sink)) return Verdict.TAKE;
         Position previous = letter.previous().orElseThrow();
@@ -262,7 +268,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         return switch (fate) {
             // Unless the one before it was stored, its sender was told that it failed.
             case DISCARDED, NEVER_STORED -> wasStored ? Verdict.TAKE_AFTER_GAP : Verdict.DISCARD;
-            case GONE -> wasStored ? Verdict.TAKE_AFTER_GAP : Verdict.WAIT;
+            case GONE -> wasStored || lost.remove(previous) ? Verdict.TAKE_AFTER_GAP : Verdict.WAIT;
             default -> Verdict.WAIT;
         };
     }
@@ -273,6 +279,24 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         else at.lacksLetter |= Objects.requireNonNull(letter.opened).letter().isPreviousStored();
         if (awaited.size() < MAX_AWAITED) awaited.add(previous);
         firstWaiting = earlier(firstWaiting, letter.position);
+        noteLoss(letter, fates.get(previous) == Fate.GONE);
+    }
+
+    /** A failure ends its stream, so a letter shows that all which were settled when it was sent have had receipts. */
+    private void noteLoss(Candidate waiting, boolean isPreviousGone) {
+        Letter.Opened opened = Objects.requireNonNull(waiting.opened);
+        long stream = secrets.nameOf(opened);
+        Position missing = maybeLost.get(stream);
+        if (missing != null
+                && missing.compareTo(waiting.position) < 0
+                && (opened.letter().isPreviousStored()
+                        || age(missing, 1000 * waiting.position.began()) > SETTLED_MILLIS)) {
+            lost.add(missing);
+            maybeLost.remove(stream);
+            scanFrom(missing);
+        } else if (isPreviousGone && maybeLost.size() + lost.size() < MAX_AWAITED) {
+            maybeLost.putIfAbsent(stream, waiting.previous().orElseThrow());
+        }
     }
 
     private void end(Scan ended) {

@@ -281,9 +281,13 @@ final class HostCalls implements AutoCloseable {
         return call(wait -> longReads.get(id, Patience.all(wait.limit())), patience);
     }
 
+    boolean showsTombstone(RecordId id) throws StorageFailure {
+        return getHighest(id).filter(Entry::isTombstone).isPresent();
+    }
+
     /** Fails unless some host shows it. */
     void requireTombstone(RecordId id) throws StorageFailure {
-        if (getHighest(id).filter(Entry::isTombstone).isEmpty()) throw failure(Refusal.Reason.UNREACHABLE);
+        if (!showsTombstone(id)) throw failure(Refusal.Reason.UNREACHABLE);
     }
 
     /** Fails unless two of them serve. */

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.mail.hosts;
 
-import org.hollowmere.daemon.mail.drop.DropFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +10,7 @@ import org.hollowmere.daemon.mail.box.Drop;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.drop.DropFormat;
 import org.hollowmere.daemon.mail.drop.DropKey;
 import org.hollowmere.daemon.mail.drop.DropSecrets;
 import org.hollowmere.daemon.mail.drop.Letter;
@@ -65,7 +65,7 @@ public final class HostedDrop implements Drop {
         return passes.find(other);
     }
 
-    /** Whether letters wait behind one that two hosts have confirmed, and that none of those which answer shows. */
+    @Override
     public boolean lacksLetter() {
         return lacksLetter;
     }

@@ -76,6 +76,9 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     private volatile @Nullable Item closing;
     private volatile long closingFetchedAt;
 
+    /** Mail of twice this length was refused while a host was silent, and so had to be made void. */
+    private volatile long doubtfulBytes = Long.MAX_VALUE;
+
     /**
      * It calls nobody yet.
      *
@@ -134,6 +137,24 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
                 if (!receipts.whole(i).standings().isEmpty()) held.add(some.get(i));
         }
         return held;
+    }
+
+    @Override
+    public List<Position> notErased(List<Position> parcels) throws StorageFailure {
+        var left = new ArrayList<Position>();
+        for (int from = 0; from < parcels.size(); from += MAX_RECORDS) {
+            List<RecordId> ids = parcels.stream()
+                    .skip(from)
+                    .limit(MAX_RECORDS)
+                    .map(it -> sealer.id(new Name(Section.PARCELS, it)))
+                    .toList();
+            Receipts receipts = hosts.check(ids, HostCalls.NO_CREDENTIAL, false);
+            for (int i = 0; i < ids.size(); i++) {
+                int claims = receipts.deleted(i).standings().size();
+                if (claims == 0 || (claims == 1 && !hosts.showsTombstone(ids.get(i)))) left.add(parcels.get(from + i));
+            }
+        }
+        return left;
     }
 
     @Override
@@ -330,14 +351,17 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     public Map<Position, StorageFailure> append(
             List<Item> items, Map<Position, Deadline> deadlines, long networkTime, Consumer<Position> onlyOnTwo)
             throws StorageFailure {
+        long bytes = items.stream().mapToLong(it -> it.body().length).sum();
+
         var credential = new WireWriter();
-        long longest = 0;
-        for (var deadline : deadlines.entrySet()) {
-            long left = Math.min(deadline.getValue().millisLeft(), 60_000);
-            MailPolicy.writeDeadline(credential, deadline.getKey(), networkTime + left);
-            longest = Math.max(longest, left);
-        }
-        Duration limit = Duration.ofMillis(longest);
+        for (var deadline : deadlines.entrySet())
+            MailPolicy.writeDeadline(
+                    credential,
+                    deadline.getKey(),
+                    networkTime + Math.min(deadline.getValue().millisLeft(), 60_000));
+        if (bytes >= doubtfulBytes) askForRoom(deadlines.size(), bytes);
+        Duration limit = Duration.ofMillis(Math.min(
+                deadlines.values().stream().mapToLong(Deadline::millisLeft).reduce(0, Math::max), 60_000));
         List<Entry> entries = items.stream().map(sealer::seal).toList();
         long startedAt = Platform.current().nanoTime();
         Receipts receipts = hosts.write(entries, credential.toBytes(), limit);
@@ -353,12 +377,23 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
                     onlyOnTwo.accept(last.position());
                 remember(items.subList(from, to));
             } catch (StorageFailure e) {
+                if (e.isRefusal() && receipts.holdings().size() < Seating.SEATS) doubtfulBytes = bytes / 2;
                 boolean isLate = e.kind() == Kind.UNAVAILABLE && Futures.hasPassed(limit, startedAt);
                 failures.put(last.position(), isLate ? StorageFailure.late() : e);
             }
             from = to;
         }
         return failures;
+    }
+
+    /** So that a flood at a full mailbox leaves only a few voids. */
+    private void askForRoom(long parcels, long bytes) throws StorageFailure {
+        try {
+            requireRoomFor(parcels, bytes);
+            doubtfulBytes = Long.MAX_VALUE;
+        } catch (StorageFailure e) {
+            throw e.withNothingWritten();
+        }
     }
 
     @Override
@@ -547,7 +582,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
             return signers.assurance();
         } catch (StorageFailure e) {
             // A flood at a full mailbox must not leave a tombstone for each message.
-            boolean isRefused = held.size() > 1
+            boolean isRefused = held.size() == Seating.SEATS
                     && held.values().stream().flatMap(List::stream).allMatch(Holding::isAbsent);
             throw isRefused && e.kind() != Kind.UNAVAILABLE && e.kind() != Kind.CONGESTED ? e.withNothingWritten() : e;
         }

@@ -1,0 +1,241 @@
+package org.hollowmere.lab.drops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.hosts.Token;
+import org.hollowmere.lab.faults.LyingHost;
+import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.store.client.Operator;
+import org.hollowmere.store.group.Warrant;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.Suite;
+import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Fixed stories of a mailbox with hosts, in virtual time. The {@link MailModel} judges them too. */
+@Tag("slow")
+@SuppressWarnings("NullAway.Init") // Each story begins by setting them.
+class MailboxStoriesTest {
+    private World world;
+    private MailModel model;
+    private Seed keys;
+    private Token token;
+
+    @Test
+    void aHostThatWithholdsAParcelCannotHaveAReaderGoPastIt() throws Exception {
+        tell(() -> {
+            World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+            MailRouter writer = opened();
+            MailRouter.Inflow stream = streamTo(writer);
+            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != writer.machine);
+            Runnable mend = world.cut(world.hosts.get(2).machine, it -> it == writer.machine);
+            store(stream, "withheld", "");
+            world.sleep(70);
+            mend.run();
+            store(stream, "behind it", "");
+            writer.machine.kill();
+            liar.lies = List.of();
+            MailRouter reader = opened();
+            List<MailModel.Showing> shown = List.copyOf(reader.readAll(token).shown);
+            rejoin.run();
+            world.sleep(300);
+
+            MailRouter later = opened();
+            shown.forEach(later::ack);
+            world.sleep(30);
+
+            assertThat(texts(later.readAll(token))).containsExactly("withheld", "behind it");
+        });
+    }
+
+    @Test
+    void aReaderBehindARefusedDeletionIsShownAll() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            MailRouter.Inflow stream = streamTo(router);
+            for (String text : List.of("read", "unread")) store(stream, text, "");
+            router.ack(router.readAll(token).shown.getFirst());
+
+            router.delete(Placement.AS_BEFORE);
+            world.await("the open", router::isIdle);
+            store(stream, "next", "");
+            router.grant(100);
+            world.sleep(30);
+
+            assertThat(texts(router.connection())).containsExactly("unread", "next");
+        });
+    }
+
+    @Test
+    void aDeletionFindsWhatAnUnnoticedRouterHasStored() throws Exception {
+        tell(() -> {
+            MailRouter laptop = opened();
+            assertThat(laptop.readAll(token).shown).isEmpty();
+            world.sleep(90);
+            store(streamTo(opened()), "unread", "");
+
+            laptop.delete(null);
+world.await("the refusal", laptop::isIdle);
+laptop.open(Placement.AS_BEFORE);
+            world.await("the open", laptop::isIdle);
+
+            assertThat(laptop.hasReader()).isTrue();
+        });
+    }
+
+    @Test
+    void aResendOfWhatTheHostsHaveLostIsStored() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            assertThat(router.readAll(token).shown).isEmpty();
+            world.hosts.get(2).machine.kill();
+            store(streamTo(router), "lost", "key");
+            loseTwoDisks();
+
+            store(streamTo(router), "sent again", "key");
+
+            assertThat(texts(router.readAll(token))).containsExactly("sent again");
+        });
+    }
+
+    @Test
+    void aDropsStreamGoesOnAfterALetterIsLostThatItsSuccessorHadNotWaitedFor() throws Exception {
+        tell(() -> {
+            var owner = new Owner(world, token);
+            DropAddress drop = owner.goAway();
+            var sender = new Sender(world);
+            sender.sendAndWait("s", drop);
+            Runnable rejoin = world.cut(world.hosts.get(2).machine, it -> it != sender.machine);
+            world.hosts.get(2).machine.disk().setFreeSpace((12L << 20) + 500_000);
+            world.sleep(10);
+            sender.send("s", drop, 1_000_000, "");
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            world.hosts.get(2).machine.kill();
+            world.hosts.get(2).machine.disk().setFreeSpace(SimDisk.PLENTY);
+            rejoin.run();
+            loseTwoDisks();
+            world.sleep(100);
+
+            assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("s/0", "s/2", "s/3");
+            assertThat(owner.read.get(1).posting().followsGap()).isTrue();
+        });
+    }
+
+    @Test
+    void whatTwoFullHostsHaveRefusedDoesNotAppearFromTheSilentThird() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            var third = world.hosts.get(2).machine;
+            setFreeSpaceOfTwo(11L << 20);
+            Runnable mend = world.network.partition((from, _) -> from == third);
+            MailModel.Copy refused = send(streamTo(router), "refused", "", 20);
+            world.sleep(70);
+            assertThat(refused.storedUntil).isZero();
+            assertThat(router.readAll(token).shown).isEmpty();
+
+            mend.run();
+            setFreeSpaceOfTwo(SimDisk.PLENTY);
+            world.sleep(300);
+
+            store(streamTo(router), "later", "");
+            assertThat(texts(opened().readAll(token))).containsExactly("later");
+        });
+    }
+
+    @Test
+    void aFloodAtFullHostsLeavesFewVoidsWhileOneIsDown() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            world.hosts.get(2).machine.kill();
+            setFreeSpaceOfTwo(11L << 20);
+            long before = world.hosts.getFirst().records();
+
+            for (int i = 0; i < 30; i++, world.sleep(15)) send(streamTo(router), "m" + i, "", 2000 - i);
+
+            assertThat(world.hosts.getFirst().records() - before).isLessThan(3);
+        });
+    }
+
+    @Test
+    void hostsThatRefusePinsCanBeEmptied() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            MailRouter.Inflow stream = streamTo(router);
+            for (int i = 0; i < 3; i++) send(stream, "m" + i, "key" + i, 20);
+            store(stream, "m3", "key3");
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(9L << 20));
+            world.sleep(10);
+
+            List<MailModel.Showing> shown = router.readAll(token).shown;
+            for (int i = 1; i <= 4; i++, world.sleep(20)) {
+                assertThat(shown).hasSize(i);
+                router.ack(shown.getLast());
+            }
+
+            assertThat(opened().readAll(token).shown).isEmpty();
+        });
+    }
+
+    private void tell(World.Work story) throws Exception {
+        World.run(Seeds.of(1), it -> {
+            world = it;
+            model = new MailModel(world);
+            keys = Seed.generate(world.random);
+            token = world.token(64 << 20);
+            story.run();
+        });
+    }
+
+    private MailRouter opened() throws Exception {
+        var router = new MailRouter(world, model, keys);
+        router.open(new Placement.Hosts(token));
+        world.await("the mailbox", router::hasReader);
+        return router;
+    }
+
+    private MailRouter.Inflow streamTo(MailRouter router) {
+        return router.new Inflow(keys.address(Suite.crypto()), false);
+    }
+
+    private MailModel.Copy send(MailRouter.Inflow stream, String text, String key, int size) {
+        MailModel.Copy copy = model.onSent(text, new MailModel.Mail(key, world.now()));
+        stream.send(copy, size);
+        return copy;
+    }
+
+    private void store(MailRouter.Inflow stream, String text, String key) throws Exception {
+        MailModel.Copy copy = send(stream, text, key, 20);
+        world.await("the receipt for " + text, () -> copy.storedUntil > 0);
+    }
+
+    private void setFreeSpaceOfTwo(long bytes) throws Exception {
+        world.hosts.subList(0, 2).forEach(it -> it.machine.disk().setFreeSpace(bytes));
+        world.sleep(10);
+    }
+
+    private void loseTwoDisks() throws Exception {
+        for (World.Host host : world.hosts.subList(0, 2)) {
+            host.machine.kill();
+            host.machine.disk().restore(SimDisk.Image.EMPTY);
+        }
+        world.hosts.forEach(World.Host::start);
+        world.sleep(15);
+        assertThat(new Operator(world.client(), Warrant.sign(world.root, Days.of(world.now()) + 2))
+                        .acceptLoss(Duration.ofMinutes(5)))
+                .isEqualTo(Operator.Opening.OPEN);
+        world.awaitAllServing();
+    }
+
+    private static List<String> texts(MailModel.Connection connection) {
+        return connection.shown.stream().map(it -> it.copy().text).toList();
+    }
+}
