@@ -382,7 +382,7 @@ public final class MailStore implements AutoCloseable {
         return newPass(0);
     }
 
-    /** @param readerCameAt as in the {@link Arrival}s on the streams that its reader opens */
+    /** For the reader that connected at that time, as the {@link Arrival}s on its own streams say. */
     public Pass newPass(long readerCameAt) {
         reader = own.reader(readerCameAt);
         own.keep(true);
