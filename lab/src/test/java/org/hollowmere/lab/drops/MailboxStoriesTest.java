@@ -81,8 +81,8 @@ class MailboxStoriesTest {
             store(streamTo(opened()), "unread", "");
 
             laptop.delete(null);
-world.await("the refusal", laptop::isIdle);
-laptop.open(Placement.AS_BEFORE);
+            world.await("the refusal", laptop::isIdle);
+            laptop.open(Placement.AS_BEFORE);
             world.await("the open", laptop::isIdle);
 
             assertThat(laptop.hasReader()).isTrue();
