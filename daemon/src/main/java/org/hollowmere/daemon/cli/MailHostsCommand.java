@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.hollowmere.client.Json;
 import org.hollowmere.daemon.mail.hosts.GroupFolder;
 import org.hollowmere.newsroom.rpc.ClientRouter;
@@ -164,7 +165,7 @@ final class MailHostsCommand {
             @Option(
                             names = "--cancel",
                             description =
-                                    "Delete the key that was made for this seat, if the hosts say that it was never started.")
+                                    "Delete each key that was made for this seat, if the hosts say that it was never started.")
                     boolean cancel,
             @Mixin JoinOptions join,
             @Mixin Output output)
@@ -174,14 +175,18 @@ final class MailHostsCommand {
         if (cancel) {
             if (seized) throw new Problem("--cancel does not go with --seized.", "Nothing was changed.");
             GroupFolder group = GroupFolder.open(folder);
-            Path deleted = online(
+            List<Path> deleted = online(
                     group,
                     join,
                     operator -> group.cancelReplacement(
                             seat - 1, operator.status(STATUS_LIMIT).quorum()));
             output.show(
                     Json.object("ok", true),
-                    deleted + " is deleted. Delete any copy of it too, since starting it could still replace a host.");
+                    deleted.stream()
+                            .map(
+                                    file -> file
+                                            + " is deleted. Delete any copy of it too, since starting it could still replace a host.")
+                            .collect(Collectors.joining("\n")));
             return;
         }
         Path file = GroupFolder.open(folder).replace(seat - 1, seized);

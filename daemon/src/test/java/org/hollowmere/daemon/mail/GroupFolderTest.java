@@ -96,8 +96,8 @@ class GroupFolderTest {
         assertThatThrownBy(() -> group.cancelReplacement(2, showing(hostsInANewToken(folder))))
                 .hasMessageContaining("No unused key");
         assertThat(group.cancelReplacement(1, showing(hostsInANewToken(folder))))
-                .isEqualTo(unused)
-                .doesNotExist();
+                .containsExactly(unused);
+        assertThat(unused).doesNotExist();
         assertThat(group.replace(2, false)).hasFileName("host-6.key");
     }
 
@@ -166,15 +166,39 @@ class GroupFolderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/repeated-replace-hides-a-live-key.md")
     void cancellingLeavesNoKeyOfARepeatedReplacement(@TempDir Path folder) throws Exception {
         GroupFolder group = GroupFolder.create(folder);
         Path first = group.replace(1, false);
         group.replace(1, false);
+        assertThat(GroupFolder.open(folder).seats().waiting())
+                .map(Seating::number)
+                .containsExactly(4, 5);
 
         group.cancelReplacement(1, showing(hostsInANewToken(folder)));
 
         assertThat(first).doesNotExist();
+    }
+
+    @Test
+    void cancellingARepeatKeepsTheKeyThatWasStarted(@TempDir Path folder) throws Exception {
+        GroupFolder group = GroupFolder.create(folder);
+        Path started = group.replace(1, false);
+        Path unused = group.replace(1, false);
+
+        assertThat(group.cancelReplacement(1, showing(key(started).view()))).containsExactly(unused);
+
+        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("(host-4.key) is not known to serve");
+    }
+
+    @Test
+    void cancellingARepeatStillWaitsForTheSuccessorOfASeizedHost(@TempDir Path folder) throws Exception {
+        GroupFolder group = GroupFolder.create(folder);
+        group.replace(1, true);
+        group.replace(1, false);
+
+        group.cancelReplacement(1, showing(hostsInANewToken(folder)));
+
+        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("(host-4.key) is not known to serve");
     }
 
     @Test

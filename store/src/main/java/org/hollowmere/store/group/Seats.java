@@ -20,18 +20,19 @@ import org.hollowmere.store.wire.Suite;
  * one that is to wait for its own host is kept apart, and is put in no key but that host's.
  *
  * @param held the seatings that anyone may be told: those that the hosts have shown, and those that oust a seized host
- * @param newcomers the seatings that were signed here, and whose hosts are not known to have caught up. A seat has at most one.
+ * @param pending the seatings that were signed here, and whose hosts are not known to have caught up. One below its seat's
+ *     highest is kept for as long as it has the seat, or its key could take it.
  * @param lastNumber the highest that is known to have been given to a host, seated or not
  */
-public record Seats(View held, List<Seating> newcomers, int lastNumber) {
+public record Seats(View held, List<Seating> pending, int lastNumber) {
     /** A new host's key, and what the folder knows once that is signed. */
     public record Change(SeatKey key, Seating seating, Seats seats) {}
 
     public Seats {
-        newcomers = View.of(held.group(), newcomers).seatings();
-        lastNumber = Stream.concat(held.seatings().stream(), newcomers.stream())
+        lastNumber = Stream.concat(held.seatings().stream(), pending.stream())
                 .mapToInt(Seating::number)
                 .reduce(lastNumber, Math::max);
+        pending = worthKeeping(pending, held);
         held = View.of(held.group(), held.seatings());
     }
 
@@ -40,36 +41,46 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
     }
 
     public static Seats read(WireReader in, GroupId group) throws Malformed {
-        return new Seats(View.of(group, Seating.readAll(in, group)), Seating.readAll(in, group), Encoding.number(in));
+        return new Seats(
+                View.of(group, Seating.readAll(in, group)),
+                Encoding.list(in, Character.MAX_VALUE, _ -> Seating.read(in, group)),
+                Encoding.number(in));
     }
 
     public void write(WireWriter out) {
         Encoding.writeList(out, held.seatings(), Seating::write);
-        Encoding.writeList(out, newcomers, Seating::write);
+        Encoding.writeList(out, pending, Seating::write);
         out.u32(lastNumber);
+    }
+
+    /** The highest pending seating of each seat. */
+    public List<Seating> newcomers() {
+        return View.of(held.group(), pending).seatings();
     }
 
     /** Who has each seat once every new key has been started. */
     public View planned() {
-        return held.merge(View.of(held.group(), newcomers));
+        return held.merge(View.of(held.group(), pending));
     }
 
     /** By seat, with a holder before its successor. */
     public List<Seating> all() {
-        return Stream.concat(held.seatings().stream(), newcomers.stream())
+        return Stream.concat(held.seatings().stream(), newcomers().stream())
                 .distinct()
                 .sorted(Comparator.comparingInt(Seating::seat))
                 .toList();
     }
 
-    /** The newcomers that take their seats when they start. */
+    /** The pending seatings that take their seats when their hosts start. */
     public List<Seating> waiting() {
-        return planned().seatings().stream().filter(it -> !isHeld(it)).toList();
+        return pending.stream()
+                .filter(it -> !isHeld(it) && !isBelowHolder(it, held))
+                .toList();
     }
 
     /** The newcomers that can never have their seats, since another copy of the folder has signed a higher seating. */
     public List<Seating> outranked() {
-        return newcomers.stream()
+        return newcomers().stream()
                 .filter(it -> !planned().seatings().contains(it))
                 .toList();
     }
@@ -77,6 +88,7 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
     /** The waiting newcomers that would oust a holder without copying from it, since they were signed in ignorance of it. */
     private List<Seating> outdated() {
         return waiting().stream()
+                .filter(newcomers()::contains)
                 .filter(it -> held.seatings().stream()
                         .anyMatch(holder ->
                                 holder.seat() == it.seat() && !it.formers().contains(holder.host())))
@@ -90,13 +102,13 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
 
     /** A host of another seat whose disk may still be empty. A second such disk would close the group. */
     public Optional<Seating> newcomerBeside(int seat) {
-        return newcomers.stream()
+        return newcomers().stream()
                 .filter(it -> it.seat() != seat && !outranked().contains(it))
                 .findFirst();
     }
 
     public Seats numberedAbove(int number) {
-        return new Seats(held, newcomers, Math.max(lastNumber, number));
+        return new Seats(held, pending, Math.max(lastNumber, number));
     }
 
     /**
@@ -114,7 +126,7 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
                         earlier.stream().filter(it -> !outranked().contains(it)).map(Seating::host),
                         earlier.stream()
                                 .filter(it ->
-                                        newcomers.contains(it) && !conflicts().contains(it))
+                                        newcomers().contains(it) && !conflicts().contains(it))
                                 .flatMap(it -> it.formers().stream()))
                 .distinct()
                 .limit(seized ? 0 : Seating.MAX_FORMERS)
@@ -123,21 +135,26 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
         Seating seating = Seating.sign(root, seat, rank, lastNumber + 1, seed.address(Suite.crypto()), formers);
         View view = held.with(List.of(Run.awaited(seating)));
         List<Seating> signed =
-                Stream.concat(newcomers.stream(), Stream.of(seating)).toList();
+                Stream.concat(pending.stream(), Stream.of(seating)).toList();
         return new Change(
                 new SeatKey(purpose, seed, view), seating, new Seats(seized ? view : held, signed, lastNumber));
     }
 
     /** The seat's newcomer, unless it has the seat: no seating can be taken back from hosts. */
     public Optional<Seating> unused(int seat) {
-        return newcomers.stream().filter(it -> it.seat() == seat && !isHeld(it)).findFirst();
+        return allUnused(seat).reversed().stream().findFirst();
+    }
+
+    /** The same, after the unused keys that were signed for that seat before it. */
+    public List<Seating> allUnused(int seat) {
+        return pending.stream().filter(it -> it.seat() == seat && !isHeld(it)).toList();
     }
 
     public Seats without(Predicate<Seating> isForgotten) {
         Predicate<Seating> isKept = isForgotten.negate();
         return new Seats(
                 View.of(held.group(), held.seatings().stream().filter(isKept).toList()),
-                newcomers.stream().filter(isKept).toList(),
+                pending.stream().filter(isKept).toList(),
                 lastNumber);
     }
 
@@ -149,10 +166,23 @@ public record Seats(View held, List<Seating> newcomers, int lastNumber) {
                 .filter(it -> it.rank() == 0 && shown.isVacant(it.seat()))
                 .toList();
         var behind = new ArrayList<>(unseated);
-        for (Seating each : newcomers) {
+        for (Seating each : pending) {
             if (!hasCaughtUp.test(each.host()) && !shown.formers().contains(each.host())) behind.add(each);
         }
         return new Seats(without(unseated::contains).held.merge(shown), behind, lastNumber);
+    }
+
+    private static List<Seating> worthKeeping(List<Seating> signed, View held) {
+        List<Seating> highest = View.of(held.group(), signed).seatings();
+        return signed.stream()
+                .filter(it -> highest.contains(it) || !isBelowHolder(it, held))
+                .distinct()
+                .sorted(Comparator.comparingInt(Seating::seat).thenComparing(Seating.ORDER))
+                .toList();
+    }
+
+    private static boolean isBelowHolder(Seating seating, View held) {
+        return !held.with(List.of(Run.awaited(seating))).seatings().contains(seating);
     }
 
     private boolean isHeld(Seating seating) {

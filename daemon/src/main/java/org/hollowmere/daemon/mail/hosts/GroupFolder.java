@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -243,24 +242,26 @@ public final class GroupFolder {
         return KeyFiles.of(folder, seats.lastNumber());
     }
 
-    /** Forgets the key that was made for a seat and never started. Returns its file, which is deleted. */
-    public Path cancelReplacement(int seat, Quorum hosts) throws Problem {
+    /** Forgets the keys that were made for a seat and never started. Returns their files, which are deleted. */
+    public List<Path> cancelReplacement(int seat, Quorum hosts) throws Problem {
         if (hosts.standings().isEmpty())
             throw new Problem(
                     "No host answers, so it is not known whether that key has been started.",
                     "Nothing was changed. Start the hosts, and try again.");
         for (Standing host : hosts.standings().values()) learn(host.view(), _ -> false);
-        Seating unused = seats.unused(seat)
-                .orElseThrow(
-                        () -> new Problem(
-                                "No unused key waits for seat " + (seat + 1) + ".",
-                                "Nothing was changed. A host that has started, or that succeeds a seized one, can only be replaced."));
+        List<Seating> unused = seats.allUnused(seat);
+        if (unused.isEmpty())
+            throw new Problem(
+                    "No unused key waits for seat " + (seat + 1) + ".",
+                    "Nothing was changed. A host that has started, or that succeeds a seized one, can only be replaced.");
         update(known -> {
-            if (!known.unused(seat).equals(Optional.of(unused))) throw busy();
-            if (Files.exists(keyFile(unused)) && !hasOtherKeyNumberedAs(unused)) PrivateFiles.delete(keyFile(unused));
-            return known.without(unused::equals);
+            if (!known.allUnused(seat).equals(unused)) throw busy();
+            for (Seating key : unused) {
+                if (Files.exists(keyFile(key)) && !hasOtherKeyNumberedAs(key)) PrivateFiles.delete(keyFile(key));
+            }
+            return known.without(unused::contains);
         });
-        return keyFile(unused);
+        return unused.stream().map(this::keyFile).toList();
     }
 
     /** Keeps the seatings that the hosts know, which another copy of the folder may have signed. */
