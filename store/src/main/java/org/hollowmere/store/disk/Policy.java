@@ -107,6 +107,11 @@ public interface Policy extends Format {
         return false;
     }
 
+    /** Whether {@link #hasTraceOf} may rest on this record. */
+    default boolean isTrace(Entry entry) {
+        return false;
+    }
+
     /** The disk has been checked, at the start or after damage. No request has used it yet. */
     default void onOpened(Holdings holdings) throws IOException {}
 
@@ -121,6 +126,11 @@ public interface Policy extends Format {
     default int percentFull(Holdings holdings, long quota) throws IOException {
         long room = Math.min(quota, holdings.bytes() + holdings.freeDisk());
         return holdings.bytes() >= room ? 100 : (int) (100 * holdings.bytes() / room);
+    }
+
+    /** How much of the free disk a new record must leave for records that are needed to make room, even if it is a copy. */
+    default long leavesFree(Entry entry) {
+        return 0;
     }
 
     /** What is left free, so that records can still be erased. */

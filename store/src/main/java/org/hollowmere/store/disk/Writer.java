@@ -217,6 +217,7 @@ public final class Writer {
         if (refusal.isPresent()) return held.refusing(refusal.get());
         // A deletion may have to begin with the tombstone of something that is not held.
         long room = entry.isTombstone() ? table.freeForTombstones() : table.freeDisk();
+        if (held.isAbsent()) room -= shelf.policy().leavesFree(entry);
         if (!makesRoom && entry.bytes().length > room) return held.refusing(Refusal.of(Refusal.Reason.DISK_FULL));
         table.put(entry.chargedTo(shelf.policy().accountOf(entry, table)));
         job.stored = true;

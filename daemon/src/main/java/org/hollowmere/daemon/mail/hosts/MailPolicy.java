@@ -121,6 +121,20 @@ public final class MailPolicy implements Policy {
             throw new Malformed("a letter is not paid for");
     }
 
+    /** Mail that a host with a larger disk has taken may use most of what is kept free, but not the room for an ack's keys. */
+    @Override
+    public long leavesFree(Entry entry) {
+        if (entry.bytes().length == Revocation.SIZE) return 0;
+        boolean canWait = DropFormat.isOfDrop(entry.bytes())
+                ? DropFormat.isLetter(entry)
+                : entry.kind() == RecordType.SEALED.ordinal()
+                        && (MailFormat.hasPins(entry)
+                                || entry.account()
+                                        .equals(MailFormat.account(
+                                                MailFormat.grantOf(entry).tenant(), true)));
+        return canWait ? KEPT_FREE_BYTES / 4 : 0;
+    }
+
     @Override
     public Tag accountOf(Entry entry, Holdings holdings) throws IOException {
         return DropFormat.isOfDrop(entry.bytes()) ? DropPolicy.accountOf(entry, holdings) : entry.account();
