@@ -13,15 +13,29 @@ import org.hollowmere.lab.newsroom.Step.Fetch;
 import org.hollowmere.lab.newsroom.Step.Tip;
 import org.hollowmere.lab.newsroom.Step.Wait;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
+import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the search has found, each cut down to the steps that show it. Every rule is checked in every story. */
 @Tag("slow")
 class RegressionStoriesTest {
     private static final Step DONE = new Step.WaitForPeople();
     private static final int FILE = 1_000_000;
+
+    /** Ada deletes a thread and leaves. Once its tombstones have expired, both hosts restart, the second from its backup. */
+    private static final List<Step> DELETED_AND_RESTORED = List.of(
+            new Step.DeleteThread(0, 0),
+            DONE,
+            new Step.Dismiss(0),
+            DONE,
+            new Step.Skip(45 * 24),
+            new Wait(3_700_000),
+            new Begin(0, new Fault.Kill(0)),
+            new Begin(1, new Fault.OldDisk(1)),
+            new End(0));
 
     @Test
     void aWrongNetworkTimeIsNotTakenForAnExpiredRoster() throws Exception {
@@ -471,6 +485,65 @@ class RegressionStoriesTest {
     @Test
     void aHostThatReturnsDuringAReadingDoublesNoTip() throws Exception {
         assertThat(StoryRun.run(RandomStory.draw(84)).findings()).isEmpty();
+    }
+
+    @Test
+    void aTipThatWasDeletedBeforeItsFileCameStaysGoneAfterBothOfTwoHostsRestart() throws Exception {
+        var steps = new ArrayList<>(List.of(
+                new Tip(0, FILE, 1, 0),
+                DONE,
+                new Wait(60_000),
+                new Step.BackUp(1),
+                new Fetch(0, 1),
+                new Wait(12_000),
+                new Begin(0, new Fault.PersonCrash(0, 0)),
+                new End(0),
+                DONE));
+        steps.addAll(DELETED_AND_RESTORED);
+        Log log = play(2, 1, steps);
+        assertThat(told(log, "Ada")).anyMatch(line -> line.contains("Thread 0: " + HostSync.describeDeletion(true)));
+        assertBenSeesOnlyTheLastTip(log);
+    }
+
+    @Test
+    void aDeletedTipStaysGoneIfTheHostThatErasedItRestartsAgainWhileCatchingUp() throws Exception {
+        for (int millis = 1_500; millis <= 4_500; millis += 750) {
+            var steps = new ArrayList<>(List.of(new Tip(0, 0, 1, 0), DONE, new Step.BackUp(1), new Fetch(0, 1), DONE));
+            steps.addAll(DELETED_AND_RESTORED);
+            steps.addAll(List.of(new Wait(millis), new Begin(0, new Fault.Kill(0))));
+            assertBenSeesOnlyTheLastTip(play(2, 1, steps));
+        }
+    }
+
+    /** A hostile host can say that it has restarted too. */
+    @Test
+    void aLoneHostThatHasRestartedGetsTheSourceNoMilderWarning() throws Exception {
+        Log log = playWithTwoSources(
+                2,
+                new Begin(0, new Fault.Kill(0)),
+                new Begin(1, new Fault.Kill(1)),
+                new End(1),
+                new Wait(5_000),
+                new Tip(1, 0, 1, 0),
+                DONE);
+        assertThat(told(log, "source 1"))
+                .anyMatch(line -> line.matches(".*cannot check.*If that would put you in danger, come back later.*"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/power-cut-counts-as-a-break.md", withExceptions = AssertionError.class)
+    void aSharedPowerCutWarnsNobodyOfALoss() throws Exception {
+        Log log = play(
+                3, new Tip(0, 0, 1, 0), DONE, new Begin(0, new Fault.PowerCut(0)), new Begin(1, new Fault.PowerCut(1)));
+        assertThat(log.lines()).noneMatch(line -> line.contains("may have lost"));
+    }
+
+    private static void assertBenSeesOnlyTheLastTip(Log log) {
+        assertThat(log.lines())
+                .filteredOn(line -> line.matches(".* Ben +sees .*"))
+                .last()
+                .asString()
+                .endsWith("sees [tip 1]");
     }
 
     private static List<String> told(Log log, String person) {

@@ -166,6 +166,11 @@ public final class NewsroomPolicy implements Policy {
     }
 
     @Override
+    public boolean isTrace(Entry entry) {
+        return entry.kind() == Kind.FETCHED.ordinal();
+    }
+
+    @Override
     public void onOpened(Holdings holdings) throws IOException {
         var entries = new ArrayList<RosterEntry>();
         for (Listed line : holdings.list(Records.select(List.of(), Kind.ROSTER_ENTRY), 0, Integer.MAX_VALUE)) {

@@ -3,12 +3,14 @@ package org.hollowmere.newsroom.journalist;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.hollowmere.newsroom.format.FetchMark;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.SeenItems.Seen;
 import org.hollowmere.newsroom.journalist.SeenItems.State;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
@@ -57,13 +59,30 @@ record Retention(JournalistStore desk, HostGroup hosts) {
             };
             if (isDue) released.put(id, seen.as(State.RELEASED));
         });
-        RosterEntry hiring = roster.hiringOf(desk.profile().journalist().id()).orElseThrow();
         var marks = new ArrayList<NewsroomRecord>();
-        released.forEach((id, seen) -> marks.add(new NewsroomRecord.Fetched(
-                hiring, FetchMark.sign(hosts.newsroom(), desk.profile().key(), id, seen.expires(), today.network()))));
+        released.forEach((id, seen) -> marks.add(mark(roster, id, seen.expires(), today)));
         if (hosts.write(marks).isAtLeast(Assurance.CONFIRMED)) {
             released.keySet().removeIf(id -> inbox.seen().isIn(State.DELETED, id));
             inbox.seen().put(released);
         }
+    }
+
+    /** A mark outlasts these tombstones, and then shows that a host which lacks the letter has erased it. */
+    void onErased(Roster roster, List<Tombstone> letters) throws Problem {
+        Today today = hosts.today();
+        var marks = new ArrayList<NewsroomRecord>();
+        for (Tombstone letter : letters) {
+            ItemId id = letter.item(hosts.newsroom());
+            if (!desk.inbox().seen().isIn(State.RELEASED, id))
+                marks.add(mark(roster, id, letter.header().expires(), today));
+        }
+        // Hosts that have no room for marks must still be able to confirm a deletion.
+        var _ = hosts.write(marks);
+    }
+
+    private NewsroomRecord mark(Roster roster, ItemId letter, int expires, Today today) {
+        RosterEntry hiring = roster.hiringOf(desk.profile().journalist().id()).orElseThrow();
+        return new NewsroomRecord.Fetched(
+                hiring, FetchMark.sign(hosts.newsroom(), desk.profile().key(), letter, expires, today.network()));
     }
 }

@@ -351,7 +351,7 @@ final class Copier implements AutoCloseable {
                         .toList();
         // A trace may be copied before its record. If this run ends in between, the next must not take the record for
         // gone.
-        if (!offers.isEmpty()
+        if (offers.stream().map(Writer.Offer::entry).anyMatch(host.policy::isTrace)
                 && !host.seat.knowsWhatIsGone()
                 && host.shelf.trust() == Trust.USED
                 && host.seat.awaits(address)) host.shelf.setTrust(Trust.REOPENED);
