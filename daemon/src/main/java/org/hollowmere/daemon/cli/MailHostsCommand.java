@@ -65,7 +65,7 @@ final class MailHostsCommand {
             return;
         }
         System.out.println("Waiting for all three...");
-        requireOpen(online(group, join, true, operator -> operator.found(wait.limit())));
+        requireOpen(online(group, join, true, operator -> group.found(operator, wait.limit())));
         group.markFounded();
         System.out.println("The group is open. Give each user a token, with `hollowmere mail-hosts token NAME`.");
     }

@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import org.hollowmere.node.system.OperatingSystem;
 
@@ -131,6 +132,17 @@ public final class PrivateFiles {
     /** Syncs the file's folder, and so any renaming in it. */
     public static void syncName(Path file) throws IOException {
         SYSTEM.syncFolder(parentOf(file));
+    }
+
+    /**
+     * What a rename keeps and a copy cannot: the inode and the time of creation. Both, since file systems reuse inodes, and not
+     * all keep the time. The device's number can change at a boot.
+     */
+    public static String identityOf(Path file) throws IOException {
+        boolean hasInodes = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+        Map<String, Object> attributes =
+                Files.readAttributes(file, hasInodes ? "unix:ino,creationTime" : "creationTime");
+        return attributes.get("ino") + " " + attributes.get("creationTime");
     }
 
     private static Path parentOf(Path path) {

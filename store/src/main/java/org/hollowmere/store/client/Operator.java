@@ -52,15 +52,20 @@ public record Operator(GroupClient group, Warrant warrant) {
      * from one whose every disk is lost, so never call it again once it has returned {@link Opening#OPEN}.
      */
     public Opening found(Duration limit) throws InterruptedIOException {
-        return open(true, limit);
+        return open(true, true, limit);
+    }
+
+    /** The same, for a caller that cannot tell whether it has. Readers are told that mail may have been lost. */
+    public Opening foundWithBreak(Duration limit) throws InterruptedIOException {
+        return open(true, false, limit);
     }
 
     /** Opens a group with two or three empty disks again, with what is left. Readers are told that mail may have been lost. */
     public Opening acceptLoss(Duration limit) throws InterruptedIOException {
-        return open(false, limit);
+        return open(false, false, limit);
     }
 
-    private Opening open(boolean founding, Duration limit) throws InterruptedIOException {
+    private Opening open(boolean founding, boolean isNew, Duration limit) throws InterruptedIOException {
         Timeouts timeouts = group.network().timeouts();
         var once = new Patience(Assurance.ALL, Assurance.ALL, timeouts.retry().multipliedBy(3));
         Opening state = Opening.HOST_MISSING;
@@ -79,7 +84,7 @@ public record Operator(GroupClient group, Warrant warrant) {
             if (hosts.stream().filter(it -> it.state() == Standing.State.EMPTY).count() < 2) continue;
             if (founding && hosts.stream().anyMatch(it -> it.state() != Standing.State.EMPTY && !it.founding()))
                 return Opening.LOSS;
-            Quorum opened = group.ask(new Request.Open(proof(), founding), Response.Done.class, once)
+            Quorum opened = group.ask(new Request.Open(proof(), isNew), Response.Done.class, once)
                     .quorum();
             if (opened.standings().isEmpty() && opened.whyNot().reason() == Refusal.Reason.NOT_ALLOWED)
                 return Opening.NOT_ALLOWED;

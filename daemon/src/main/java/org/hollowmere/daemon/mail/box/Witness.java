@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -74,10 +73,8 @@ final class Witness {
         while (!counts.isEmpty()) Files.delete(at(counts.pollFirst()));
     }
 
-    /** Both, since file systems reuse inodes, and not all keep the time. The device's number can change at a boot. */
     private String identity() throws IOException {
-        Map<String, Object> attributes = Files.readAttributes(at(count()), "unix:ino,creationTime");
-        return attributes.get("ino") + " " + attributes.get("creationTime");
+        return PrivateFiles.identityOf(at(count()));
     }
 
     private Path at(long count) {

@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,9 @@ public final class GroupFolder {
     /** Where bac96f4a kept the key of its last newcomer. */
     private static final String AWAITED = "awaited";
 
+    /** How the name of an empty file begins. The rest is from that file's identity, which no copy has. */
+    private static final String UNFOUNDED = "unfounded-";
+
     private static final String TOKEN_SUFFIX = ".token";
     private static final String REVOKED_SUFFIX = ".revoked";
     private static final String CHECK_DISK = "Check that the folder belongs to you, and that its disk has free space.";
@@ -83,6 +87,9 @@ public final class GroupFolder {
                         folder + " has lost its file group.key.", "Restore it from a backup, or choose another --dir.");
             for (int seat = 0; seat < keys.size(); seat++)
                 write(group.hostFile(seat), keys.get(seat).revealText());
+            Path mark = folder.resolve(UNFOUNDED);
+            PrivateFiles.replace(mark, new byte[0]);
+            Files.move(mark, group.nameFor(mark), StandardCopyOption.ATOMIC_MOVE);
             PrivateFiles.create(groupFile(folder), group.toBytes());
             return group;
         } catch (IOException e) {
@@ -138,9 +145,18 @@ public final class GroupFolder {
         return Files.exists(foundedMark());
     }
 
+    /** A copy of the folder cannot know that the hosts have never served, so their readers are then told of a break. */
+    public Operator.Opening found(Operator operator, Duration limit) throws IOException {
+        for (Path mark : unfoundedMarks()) {
+            if (mark.equals(nameFor(mark))) return operator.found(limit);
+        }
+        return operator.foundWithBreak(limit);
+    }
+
     public void markFounded() throws Problem {
         try {
             PrivateFiles.replace(foundedMark(), new byte[0]);
+            for (Path mark : unfoundedMarks()) Files.delete(mark);
         } catch (IOException e) {
             throw Problem.cannot("write to " + folder, e, CHECK_DISK);
         }
@@ -311,6 +327,18 @@ public final class GroupFolder {
 
     private Path tokenFile(String name, String suffix) {
         return folder.resolve("tokens").resolve(name + suffix);
+    }
+
+    private List<Path> unfoundedMarks() throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.filter(it -> String.valueOf(it.getFileName()).startsWith(UNFOUNDED))
+                    .toList();
+        }
+    }
+
+    private Path nameFor(Path mark) throws IOException {
+        return folder.resolve(
+                UNFOUNDED + Integer.toHexString(PrivateFiles.identityOf(mark).hashCode()));
     }
 
     private Path foundedMark() {
