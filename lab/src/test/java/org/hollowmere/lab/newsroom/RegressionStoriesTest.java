@@ -17,6 +17,8 @@ import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the search has found, each cut down to the steps that show it. Every rule is checked in every story. */
@@ -536,6 +538,53 @@ class RegressionStoriesTest {
         Log log = play(
                 3, new Tip(0, 0, 1, 0), DONE, new Begin(0, new Fault.PowerCut(0)), new Begin(1, new Fault.PowerCut(1)));
         assertThat(log.lines()).noneMatch(line -> line.contains("may have lost"));
+    }
+
+    @Test
+    void aLossIsNotAcceptedWithoutTheThirdHost() throws Exception {
+        Log log = play(
+                3,
+                new Tip(0, 0, 1, 0),
+                DONE,
+                new Step.Skip(45 * 24),
+                new Begin(0, new Fault.Kill(2)),
+                new Begin(1, new Fault.EmptyDisk(0)),
+                new Begin(2, new Fault.EmptyDisk(1)),
+                new Step.Renew(30),
+                DONE,
+                DONE,
+                new Step.Publish(true),
+                DONE,
+                DONE);
+        assertThat(told(log, "admin")).anyMatch(line -> line.contains("until all of them answer"));
+        assertThat(log.lines()).anyMatch(line -> line.endsWith("sees [tip 0, tip 1]"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverdueTipThatOnlyAReplacedHostHasIsCopiedWithItsFile(boolean isLate) throws Exception {
+        Log log = play(
+                3,
+                new Tip(0, 1000, 1, 0),
+                DONE,
+                new Wait(60_000),
+                new Step.Skip(45 * 24),
+                new Wait(60_000),
+                new Begin(0, new Fault.Pause(0)),
+                new Begin(1, new Fault.EmptyDisk(1)),
+                new Begin(2, new Fault.EmptyDisk(2)),
+                new Step.ChangeHosts(0),
+                DONE,
+                DONE,
+                isLate ? DONE : new End(0),
+                new Wait(120_000),
+                new Step.Publish(true),
+                DONE,
+                DONE);
+        assertThat(log.lines())
+                .anyMatch(line -> line.endsWith("sees [tip 0, tip 1]"))
+                .anyMatch(line -> line.endsWith("switches off host 1"));
+        assertThat(told(log, "Ada")).noneMatch(line -> line.contains("files"));
     }
 
     private static void assertBenSeesOnlyTheLastTip(Log log) {

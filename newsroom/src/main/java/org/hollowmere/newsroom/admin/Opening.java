@@ -10,6 +10,7 @@ import org.hollowmere.store.client.Introductions;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Standing;
@@ -31,6 +32,7 @@ record Opening(GroupClient group, RosterFile file) {
         if (!acceptLoss && !(isNew && looksNew)) return;
         var operator = new Operator(group, file.warrant().orElseThrow(Opening::noWarrant));
         if (isNew && looksNew) awaitThirdHost(timeouts);
+        else if (hosts.standings().keySet().stream().noneMatch(hosts::serves)) recallVacantSeats();
         switch (isNew && looksNew ? operator.found(timeouts.response()) : operator.acceptLoss(timeouts.response())) {
             case NO_SAFE_ROUTE -> throw Text.problem("no_safe_route");
             case HOST_MISSING ->
@@ -68,6 +70,16 @@ record Opening(GroupClient group, RosterFile file) {
                                         .replace('_', ' ') + ".",
                         "`hollowmere status` on each may say more.");
         };
+    }
+
+    /** The first two keys name no third host, so two empty disks have forgotten the one that may have all the mail. */
+    private void recallVacantSeats() {
+        View held = file.hosts().held();
+        group.learn(View.of(
+                held.group(),
+                held.seatings().stream()
+                        .filter(it -> group.view().isVacant(it.seat()))
+                        .toList()));
     }
 
     /** Two hosts can begin without it. But one that arrives while they do would make that look like a loss. */

@@ -50,7 +50,9 @@ final class Salvage {
             });
             RowScanner.scan(file, Row.COLUMN_COUNT, salvage::onRecord);
             if (salvage.hasForeignRecords && !salvage.isOurs) throw new Label.OtherGroup();
-            RecordTable.save(fresh, salvage.label);
+            // What the damage has taken must not pass for erased.
+            RecordTable.save(
+                    fresh, salvage.label.trust() == Trust.USED ? salvage.label.with(Trust.REOPENED) : salvage.label);
         });
     }
 

@@ -8,6 +8,6 @@ public enum Trust {
     FOUNDING,
     /** It has once had every confirmed record. It may have been put back from a copy since. */
     USED,
-    /** Its host has yet to serve since the operator accepted its loss, or since it copied a trace as one of two. */
+    /** Its host has yet to serve since the operator accepted its loss, since it was salvaged, or since it copied a trace as one of two. */
     REOPENED
 }

@@ -155,7 +155,7 @@ final class Answers {
                         ? reads.findGone(
                                 keys,
                                 parts.network().today().earliest(),
-                                !parts.seat().knowsWhatIsGone())
+                                !parts.seat().knowsWhatIsGoneFor(caller))
                         : notAllowed;
             case Request.Open(byte[] warrant, boolean founding) ->
                 isOperator(caller, warrant) ? open(founding) : notAllowed;

@@ -43,6 +43,10 @@ final class ChunkCopier implements AutoCloseable {
         started = true;
     }
 
+    void onMoreToCopy() {
+        hasAll = false;
+    }
+
     boolean hasAll() {
         return hasAll;
     }

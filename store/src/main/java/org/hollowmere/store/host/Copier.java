@@ -93,6 +93,12 @@ final class Copier implements AutoCloseable {
     /** Whether an overdue record was left, because the peer had yet to serve. */
     private volatile boolean hasLeftOverdue;
 
+    /** Whether the policy has declined an expired record since the last comparison. */
+    private volatile boolean hasDeclinedExpired;
+
+    /** Whether an overdue record has been stored since. The policy may keep others for its sake, as it does a letter's files. */
+    private boolean hasStoredOverdue;
+
     private volatile boolean closed;
 
     /** @param run this host's. Without one, it only exchanges views. */
@@ -188,16 +194,21 @@ final class Copier implements AutoCloseable {
         Standing standing = follow();
         if (hasLeftOverdue && standing.state() == Standing.State.SERVING) {
             hasLeftOverdue = false;
-            copied = Place.START;
-            compare();
-            standing = follow();
+            standing = copyAnew();
         }
+        if (hasDeclinedExpired && hasStoredOverdue) standing = copyAnew();
         peer.onCopiedAll();
 
         chunks.wake();
         if (!isAwaited) return;
         Set<RecordId> gone = round.isLast ? findGone(standing) : Set.of();
         host.seat.onCopied(run.get(), round, address, standing, gone, host.network.now());
+    }
+
+    private Standing copyAnew() throws IOException {
+        copied = Place.START;
+        compare();
+        return follow();
     }
 
     /** This disk's overdue records that the peer has let go. The peer judges by its own clocks, which may be past midnight. */
@@ -220,6 +231,7 @@ final class Copier implements AutoCloseable {
 
     /** What the peer stores meanwhile comes later in its log. So each range is compared once, however busy it is. */
     private void compare() throws IOException {
+        hasDeclinedExpired = hasStoredOverdue = false;
         Place began = null;
         Optional<View> beganIn = Optional.empty();
         for (Range.Key at = Range.Key.FIRST; Range.Key.LAST.isAfter(at); ) {
@@ -352,9 +364,13 @@ final class Copier implements AutoCloseable {
         // A trace may be copied before its record. If this run ends in between, the next must not take the record for
         // gone.
         if (offers.stream().map(Writer.Offer::entry).anyMatch(host.policy::isTrace)
-                && !host.seat.knowsWhatIsGone()
+                && !host.seat.knowsWhatIsGoneFor(address)
                 && host.shelf.trust() == Trust.USED
                 && host.seat.awaits(address)) host.shelf.setTrust(Trust.REOPENED);
+        if (offers.stream().map(Writer.Offer::entry).anyMatch(Overdue.by(today.earliest(), host.policy)::includes)) {
+            hasStoredOverdue = true;
+            chunks.onMoreToCopy();
+        }
         peer.checkTaken(host.writer.store(offers));
     }
 
@@ -362,7 +378,8 @@ final class Copier implements AutoCloseable {
     private Optional<Entry> verify(byte[] record, Overdue doubted, Today today) throws IOException {
         try {
             Entry entry = host.policy.verify(record);
-            if (doubted.includes(entry) && (host.seat.knowsWhatIsGone() || host.shelf.hasServedSince(entry.id()))) {
+            if (doubted.includes(entry)
+                    && (host.seat.knowsWhatIsGoneFor(address) || host.shelf.hasServedSince(entry.id()))) {
                 hasLeftOverdue = true;
                 return Optional.empty();
             }

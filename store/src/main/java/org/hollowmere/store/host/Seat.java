@@ -3,6 +3,7 @@ package org.hollowmere.store.host;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ final class Seat {
     /** A run that has caught up. It serves once it has erased what is gone from all the others, and marked its disk as used. */
     record Ready(Run run, List<RecordId> gone) {}
 
+    private static final Duration OPERATORS_CLOCK_ERROR = Duration.ofDays(2);
+
     private final SeatKey key;
     private final Address address;
     private final ViewFile views;
@@ -62,12 +65,16 @@ final class Seat {
     /** The view in which it caught up from hosts that were all founding. */
     private @Nullable View foundedIn;
 
+    /** The seats that it knew of at its start, has caught up from, or has seen serving. Two hosts can open without a third. */
+    private View company;
+
     Seat(SeatKey key, ViewFile views, Runnable onChange) {
         this.key = key;
         this.views = views;
         this.onChange = onChange;
         address = key.address();
         round = new Round(views.view(), false);
+        company = views.view();
     }
 
     synchronized View view() {
@@ -91,6 +98,8 @@ final class Seat {
     synchronized void onHeard(Address peer, Standing standing) {
         Run run = run().orElse(null);
         if (run == null) return;
+        if (standing.state() == Standing.State.SERVING)
+            company = company.with(view().runOf(peer).stream().toList());
         doubts.onHeard(run, view(), peer, standing);
         if (!serving || !doubts.needNewRun(run)) return;
         stop();
@@ -118,6 +127,7 @@ final class Seat {
     synchronized void start(long now, Trust ofDisk) throws IOException {
         stop();
         trust = ofDisk;
+        company = view();
         Run run = view().runOf(address).map(last -> last.next(key.seed(), now)).orElse(null);
         if (run != null) learn(view().with(List.of(run)));
         own = run;
@@ -177,6 +187,7 @@ final class Seat {
             }
             foundedIn = founding || isNew ? round.view : null;
             gone = round.gone;
+            company = round.view;
             caughtUp = true;
         } else {
             round = new Round(round.view, true);
@@ -189,11 +200,25 @@ final class Seat {
     }
 
     /**
-     * Whether its lack of an overdue record counts against a disk that has it, as in verify/models/overdue.pml. A disk that has
-     * served counts even before it has caught up, but only where a third can outvote it.
+     * Whether its lack of an overdue record counts against that host's copy, as in verify/models/overdue.pml. It does only if
+     * the group cannot have lost the record while that host was away. A disk that has served counts even before it has caught up,
+     * but only where a third can outvote it.
      */
-    synchronized boolean knowsWhatIsGone() {
-        return serving || (trust == Trust.USED && view().runs().size() == Seating.SEATS);
+    synchronized boolean knowsWhatIsGoneFor(Address peer) {
+        Run theirs = view().runOf(peer).orElse(null);
+        if (theirs == null)
+            return serving && Math.max(0, unbrokenSince) < replacedAt(peer) - OPERATORS_CLOCK_ERROR.toMillis();
+        return !company.isVacant(theirs.seating().seat())
+                && (serving || (trust == Trust.USED && view().runs().size() == Seating.SEATS));
+    }
+
+    /** Until then no loss could be accepted without it. It is 0 if that time is not known. */
+    private long replacedAt(Address former) {
+        return view().seatings().stream()
+                .filter(it -> it.formers().equals(List.of(former)))
+                .mapToLong(Seating::rank)
+                .min()
+                .orElse(0);
     }
 
     /** Whether it serves, or this run has copied from a host that did. It then has all that every seat has confirmed. */

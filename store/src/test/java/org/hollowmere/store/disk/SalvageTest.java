@@ -20,6 +20,7 @@ import org.hollowmere.store.SampleRecords;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.sql.Database;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,30 @@ class SalvageTest {
         assertThat(file()).hasBinaryContent(before);
         try (var disk = SampleDisk.open(folder)) {
             assertThat(disk.bulk.get(SampleRecords.id(3), 0)).isPresent();
+        }
+    }
+
+    @Test
+    void whatDamageHasTakenDoesNotPassForErased() throws Exception {
+        var policy = new SampleRecords() {
+            @Override
+            public boolean hasTraceOf(RecordId overdue, Holdings holdings, long position) {
+                return position > 0;
+            }
+        };
+        try (var disk = SampleDisk.open(folder)) {
+            disk.add(TIP, LATE);
+            disk.shelf.setTrust(Trust.USED);
+        }
+        sql("UPDATE records SET bytes = zeroblob(length(bytes)) WHERE position = 1");
+
+        for (int starts = 0; starts < 2; starts++) {
+            try (var disk = new SampleDisk(folder, SampleDisk.GROUP, policy)) {
+                disk.shelf.open(true);
+                assertThat(disk.has(TIP)).isFalse();
+                assertThat(disk.shelf.hasServedSince(TIP.id())).isFalse();
+                assertThat(disk.shelf.trust()).isEqualTo(Trust.REOPENED);
+            }
         }
     }
 

@@ -1,0 +1,71 @@
+package org.hollowmere.store.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.store.disk.Trust;
+import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seats;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Standing;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Against whom a host's lack of an overdue record counts. */
+class SeatTest {
+    private final Seed root = new Seed(new byte[Seed.SIZE]);
+    private final List<SeatKey> keys = SeatKey.found("test", root, 3);
+    private final View all = keys.getFirst().view();
+
+    @TempDir
+    private Path folder;
+
+    @Test
+    void notAgainstAThirdHostThatTwoHaveOpenedWithoutUntilItServes() throws Exception {
+        View two = View.of(all.group(), all.seatings().subList(0, 2));
+        Seat seat = serving(new SeatKey("test", keys.getFirst().seed(), two), Standing.State.CATCHING_UP, 1000);
+        Address third = keys.getLast().address();
+        seat.learn(all);
+
+        assertThat(seat.knowsWhatIsGoneFor(keys.get(1).address())).isTrue();
+        assertThat(seat.knowsWhatIsGoneFor(third)).isFalse();
+        seat.onHeard(third, standing(seat, Standing.State.SERVING));
+        assertThat(seat.knowsWhatIsGoneFor(third)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SERVING,true", "CATCHING_UP,false"})
+    void againstAFormerOnlyIfThereHasBeenNoBreakSince(Standing.State donors, boolean counts) throws Exception {
+        Seats.Change change = Seats.of(all).replace("test", root, 0, false);
+
+        Seat seat = serving(change.key(), donors, change.seating().rank() + 1000);
+
+        assertThat(seat.knowsWhatIsGoneFor(keys.getFirst().address())).isEqualTo(counts);
+    }
+
+    private Seat serving(SeatKey key, Standing.State donors, long now) throws IOException {
+        var seat = new Seat(key, new ViewFile(folder.resolve("view"), key.view()), () -> {});
+        seat.start(now, Trust.EMPTY);
+        Run run = seat.run().orElseThrow();
+        for (int rounds = 0; rounds < 2; rounds++) {
+            for (Address donor : seat.view().hosts()) {
+                if (!donor.equals(key.address()))
+                    seat.onCopied(run, seat.round(), donor, standing(seat, donors), Set.of(), now);
+            }
+        }
+        seat.serve(seat.readyToServe().orElseThrow().run());
+        return seat;
+    }
+
+    private static Standing standing(Seat seat, Standing.State state) {
+        return new Standing(seat.view(), state, 0, false, true, 0);
+    }
+}
