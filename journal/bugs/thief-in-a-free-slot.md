@@ -1,6 +1,6 @@
 # Stolen keys in a free slot raise no alarm, for any address
 
-    Findings: K22
+    Findings: K22, C22
     Status: fixed
     Test: SlotsTest
 

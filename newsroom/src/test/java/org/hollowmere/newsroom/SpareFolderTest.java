@@ -202,7 +202,7 @@ class SpareFolderTest {
     }
 
     @Test
-    void adoptRemovesAJournalistWhomTheOtherCopyGaveANewKey(@TempDir Path root) throws Exception {
+    void aRemovalFailsIfTheOtherCopyGaveThatJournalistANewKey(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
             Administration spare = spare(newsroom, root);
@@ -211,10 +211,7 @@ class SpareFolderTest {
             newsroom.publish();
             spare.removeJournalist("Ben");
 
-            assertThat(publish(newsroom, spare).notes())
-                    .singleElement()
-                    .asString()
-                    .contains("remove them again");
+            assertThatThrownBy(() -> publish(newsroom, spare)).hasMessageContaining("remove them again");
             reopen(newsroom, root).removeJournalist("Ben");
             publish(newsroom, spare);
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");

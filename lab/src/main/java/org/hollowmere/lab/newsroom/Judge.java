@@ -6,10 +6,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.faults.LyingHost;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +87,7 @@ final class Judge {
         if (sentence.contains(MAY_HAVE_LOST)) person.warnedOfLossAt = world.scheduler.now();
         if (person instanceof SimSource source) {
             if (CAN_BE_LOST.matcher(sentence).find()) source.toldCountAt = world.scheduler.now();
-            HostRuns first = world.founders;
+            HostRuns first = isDatedAfterFirstTip(source, sentence) ? source.beforeFirstTip : world.founders;
             if (sentence.contains(MAY_HAVE_LOST) && first != null) {
                 String story = "is warned of a loss, though at most one host has had a break";
                 log.check(Rule.REASON, first.twoHaveHadABreak(world), source.name, story);
@@ -114,6 +117,15 @@ final class Judge {
             log.check(Rule.REASON, journalist.wasRestored, person.name, "is wrongly told: " + sentence);
         if (sentence.contains("Someone may be posing as it"))
             log.check(Rule.REASON, world.hasHostileHost(), person.name, sentence);
+    }
+
+    /** A warning of an earlier break says that it does not concern them. A liar can wait before it seconds a break. */
+    private boolean isDatedAfterFirstTip(SimSource source, String sentence) {
+        if (source.beforeFirstTip == null || world.story.lies().contains(LyingHost.Lie.FALSE_RESTART)) return false;
+        return LongStream.rangeClosed(
+                        Math.ceilDiv(source.firstTipAt, 60_000) + 1,
+                        Math.ceilDiv(SimMachine.trueTime(world.scheduler), 60_000))
+                .anyMatch(minute -> sentence.contains("break before " + Text.time(minute * 60)));
     }
 
     /** {@code before} is from just before a desk's check, which ended with these warnings. */

@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.rpc.HostGroup;
@@ -15,6 +16,7 @@ import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
+import org.jspecify.annotations.Nullable;
 
 /** Uses {@link SourceSession} as {@code hollowmere tip} does. */
 final class SimSource extends Person {
@@ -25,6 +27,10 @@ final class SimSource extends Person {
     final SourceKeys keys;
 
     long toldCountAt = -1;
+    long firstTipAt;
+
+    @Nullable
+    HostRuns beforeFirstTip;
 
     /** Whether they know, in this visit, that the roster may be out of date. */
     private boolean warnedOfRoster;
@@ -38,7 +44,10 @@ final class SimSource extends Person {
     void tip(Step.Tip step) {
         start("sends a tip" + (step.fileBytes() == 0 ? "" : " with " + step.fileBytes() + " bytes"), process -> {
             Mail tip = world.truth.write(name, thread, false, file(step.fileBytes(), process));
-
+            if (beforeFirstTip == null) {
+                beforeFirstTip = HostRuns.of(world);
+                firstTipAt = SimMachine.trueTime(world.scheduler);
+            }
             SourceSession session = open(process);
             session.allowProvisional(takesRisks());
             if (sending != null) show(session.resume());

@@ -162,6 +162,7 @@ public final class RosterPublication implements AutoCloseable {
         notes.addAll(hosts.notes());
         notes.addAll(save(path, file, updated));
         hosts.checkSeated();
+        union.checkRemoved(notes);
         union.checkRenewed(notes);
         return new Result(updated, took.standings().keySet(), notes);
     }

@@ -42,24 +42,33 @@ final class Union {
     List<String> notes() {
         var notes = new ArrayList<String>();
         List<Journalist> present = roster.terms().journalists();
-        List<Journalist> removedHere = own.all(RosterEntry.Dismissal.class)
-                .map(RosterEntry.Dismissal::journalist)
-                .toList();
         for (Journalist each : present) {
             if (own.terms().names(each.id())) continue;
-            notes.add(
-                    "Another copy of the folder has added " + JournalistNames.of(each, present)
-                            + ", who can read new tips."
-                            + (JournalistNames.namesakes(removedHere, each.name())
-                                            .isEmpty()
-                                    ? ""
-                                    : " This copy has removed only an earlier desk of that name, so remove them again if they have left."));
+            notes.add("Another copy of the folder has added " + JournalistNames.of(each, present)
+                    + ", who can read new tips.");
         }
         for (Journalist each : own.terms().journalists()) {
             if (!roster.terms().names(each.id()))
                 notes.add(each.name() + " is not in the roster, because of another copy of the folder.");
         }
         return notes;
+    }
+
+    /** A removal is final, so it is not inferred from a name. But whoever meant one must not think it done. */
+    void checkRemoved(List<String> notes) throws Problem {
+        List<Journalist> removedHere = own.all(RosterEntry.Dismissal.class)
+                .map(RosterEntry.Dismissal::journalist)
+                .toList();
+        List<String> back = roster.terms().journalists().stream()
+                .filter(each -> !own.terms().names(each.id()))
+                .map(Journalist::name)
+                .filter(name -> !JournalistNames.namesakes(removedHere, name).isEmpty())
+                .toList();
+        if (back.isEmpty()) return;
+        throw new Problem(
+                "This copy of the folder has removed only an earlier desk of " + String.join(" and ", back) + ". "
+                        + String.join(" ", notes),
+                "The file now has the hosts' roster. Put it beside the root key, remove them again if they have left, renew, and publish again.");
     }
 
     /** Fails if the hosts' terms are not at least those that the folder has signed. */
