@@ -17,21 +17,26 @@ import org.slf4j.LoggerFactory;
 public final class AllowedUsers {
     public static final String EVERYONE = "*";
 
+    /** The sender of a datagram whose socket has closed, if it has a password. */
+    public static final String UNKNOWN = "?";
+
     private static final long WARN_EVERY_MILLIS = 60_000;
 
     /** Empty for everyone. */
     private final Set<Integer> users;
 
+    private final boolean takesPasswords;
     private final Reactor reactor;
     private long nextWarningAt = Long.MIN_VALUE;
 
-    private AllowedUsers(Set<Integer> users, Reactor reactor) {
+    private AllowedUsers(Set<Integer> users, boolean takesPasswords, Reactor reactor) {
+        this.takesPasswords = takesPasswords;
         this.users = users;
         this.reactor = reactor;
     }
 
     public static AllowedUsers everyone(Reactor reactor) {
-        return new AllowedUsers(Set.of(), reactor);
+        return new AllowedUsers(Set.of(), true, reactor);
     }
 
     public static AllowedUsers of(List<String> others, Reactor reactor) throws Problem {
@@ -43,12 +48,13 @@ public final class AllowedUsers {
         }
         var users = new HashSet<>(Set.of(SocketOwners.self()));
         for (String name : others) {
+            if (name.equals(UNKNOWN)) continue;
             users.add(SocketOwners.user(name)
                     .orElseThrow(() -> new Problem(
                             "--allow-user names '" + name + "', who is not a user of this machine.",
                             "Give a name as `id -un` prints it, or a number.")));
         }
-        return new AllowedUsers(users, reactor);
+        return new AllowedUsers(users, others.contains(UNKNOWN), reactor);
     }
 
     boolean allowClient(InetSocketAddress client, InetSocketAddress server) {
@@ -63,11 +69,11 @@ public final class AllowedUsers {
         return users.isEmpty() || include(SocketOwners.ofClient(client, server));
     }
 
-    /** A sender that has closed its socket already can be anyone, and needs a password. */
+    /** A sender that has closed its socket already can be anyone. */
     public boolean allowSender(InetSocketAddress sender, InetSocketAddress receiver, boolean hasPassword) {
         if (users.isEmpty()) return true;
         OptionalInt owner = SocketOwners.ofSender(sender, receiver);
-        return (owner.isEmpty() && hasPassword)
+        return (owner.isEmpty() && takesPasswords && hasPassword)
                 || allow(
                         owner,
                         "A datagram for SAM was dropped, since it came from another user, or from a socket that was closed at once.");

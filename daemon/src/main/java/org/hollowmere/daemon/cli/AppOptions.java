@@ -45,7 +45,8 @@ final class AppOptions {
             paramLabel = "USER",
             split = ",",
             description = "Let this user of the machine use --socks, --sam and --console too, or with '"
-                    + AllowedUsers.EVERYONE + "' all of them. May be repeated.")
+                    + AllowedUsers.EVERYONE + "' all of them. '" + AllowedUsers.UNKNOWN
+                    + "' lets in SAM datagrams from closed sockets, by their long ID. May be repeated.")
     private List<String> allowedUsers = new ArrayList<>();
 
     // Shows the router's health to a browser and to Prometheus. Off because it loads an HTTP server.

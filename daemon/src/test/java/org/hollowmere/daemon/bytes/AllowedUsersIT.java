@@ -32,7 +32,7 @@ class AllowedUsersIT {
         socks = FreePorts.next();
         sam = FreePorts.next();
         console = FreePorts.next();
-        NETWORK.restart(ROUTER, "--console=" + console, "--socks=" + socks, "--sam=" + sam, "--allow-user=" + FRIEND);
+        NETWORK.restart(ROUTER, "--console=" + console, "--socks=" + socks, "--sam=" + sam, "--allow-user=?," + FRIEND);
     }
 
     @Test
