@@ -1,12 +1,13 @@
-# A backup of the operator's folder says that a revoked token is not
+# A backup of the operator's folder said that a revoked token was not
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: GroupFolderTest.aBackupLearnsOfARevocationFromTheHosts
     Found by: a model testing operators' tools, at 63ac9f78
 
-**How it shows.** With a copy from before `revoke ada`, `status` gives `"revoked": false` though all hosts answer, and `token ada` issues a token that stores no mail.
+**How it showed.** With a copy from before `revoke ada`, `status` gave `"revoked": false` though all hosts answered, and `token ada` issued a token that stores no mail.
 
-**Cause.** Both look only at the folder's own mark.
+**Cause.** Both looked only at the folder's own mark.
 
-**No cure has been tried.** `status` should ask the hosts about each name, and write the mark.
+**Fix.** `status` asks the hosts about each name, and writes the mark if one shows the signed revocation. That costs a round trip.
+`token` needs no network, so a backup refuses the name only after a `status`, which the guide asks for first.

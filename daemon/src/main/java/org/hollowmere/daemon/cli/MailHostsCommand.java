@@ -119,6 +119,8 @@ final class MailHostsCommand {
         Operator.Report report = online(group, join, operator -> {
             Operator.Report answers = operator.status(STATUS_LIMIT);
             group.learn(operator.group().view(), answers.quorum()::serves);
+            if (answers.quorum().assurance().isAtLeast(Assurance.TWO_HOSTS))
+                group.learnRevocations(operator.group(), STATUS_LIMIT);
             if (answers.quorum().assurance() == Assurance.ALL
                     && answers.quorum().lastBreak().isPresent())
                 group.repeatRevocations(operator.group(), STATUS_LIMIT);

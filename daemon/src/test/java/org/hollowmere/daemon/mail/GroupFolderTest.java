@@ -147,7 +147,6 @@ class GroupFolderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/backup-issues-revoked-token.md")
     void aBackupLearnsOfARevocationFromTheHosts(@TempDir Path root) throws Exception {
         GroupFolder group = GroupFolder.create(root.resolve("group"));
         GroupFolder backup = backUp(root);
@@ -159,9 +158,11 @@ class GroupFolderTest {
             for (GroupFolder copy : List.of(group, backup)) copy.issue("ada", 1 << 20);
             group.revoke("ada", operator.group(), limit);
 
-            var _ = backup.operator(hosts.network.join());
+            backup.issue("ben", 1 << 20);
+            backup.learnRevocations(backup.operator(hosts.network.join()).group(), limit);
 
-            assertThat(backup.tenants()).singleElement().matches(GroupFolder.Tenant::isRevoked, "revoked");
+            assertThat(backup.tenants()).map(GroupFolder.Tenant::isRevoked).containsExactly(true, false);
+            assertThatThrownBy(() -> backup.issue("ada", 1 << 20)).hasMessageContaining("revoked");
         }
     }
 

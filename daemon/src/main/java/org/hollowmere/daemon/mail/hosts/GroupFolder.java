@@ -187,6 +187,19 @@ public final class GroupFolder {
 
     public void revoke(String name, GroupClient hosts, Duration limit) throws Problem, InterruptedIOException {
         publishRevocation(name, hosts, limit);
+        markRevoked(name);
+    }
+
+    /** Another copy of the folder may have revoked some. */
+    public void learnRevocations(GroupClient hosts, Duration limit) throws Problem, InterruptedIOException {
+        List<String> names = tenants().stream()
+                .filter(it -> !it.isRevoked())
+                .map(Tenant::name)
+                .toList();
+        for (String name : Revocation.findAmong(names, root, hosts, limit)) markRevoked(name);
+    }
+
+    private void markRevoked(String name) throws Problem {
         try {
             PrivateFiles.replace(tokenFile(name, REVOKED_SUFFIX), new byte[0]);
         } catch (IOException e) {

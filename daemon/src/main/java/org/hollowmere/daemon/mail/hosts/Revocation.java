@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail.hosts;
 
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -11,6 +12,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
@@ -32,7 +34,7 @@ public final class Revocation {
     /** Says whether two hosts have confirmed it. It can be repeated. */
     public static boolean publish(Seed root, String name, GroupClient hosts, Duration limit)
             throws InterruptedIOException {
-        byte[] tenant = Token.issue(root, hosts.view(), name, 0).grant().tenant();
+        byte[] tenant = tenant(root, name, hosts);
         byte[] bytes = new WireWriter()
                 .bytes(Suite.sign(root, LABEL, tenant))
                 .u8(VERSION)
@@ -43,6 +45,27 @@ public final class Revocation {
                 .took(record)
                 .assurance()
                 .isAtLeast(Assurance.CONFIRMED);
+    }
+
+    /** Those of the names whose revocation some host shows. */
+    static List<String> findAmong(List<String> names, Seed root, GroupClient hosts, Duration limit)
+            throws InterruptedIOException {
+        var revoked = new ArrayList<String>();
+        for (int from = 0; from < names.size(); from += Entry.MAX_BATCH) {
+            List<RecordId> ids = names.stream()
+                    .skip(from)
+                    .limit(Entry.MAX_BATCH)
+                    .map(name -> idFor(tenant(root, name, hosts)))
+                    .toList();
+            Receipts receipts = hosts.check(ids, Patience.confirmed(limit));
+            for (int i = 0; i < ids.size(); i++) {
+                boolean isClaimed = !receipts.whole(i).standings().isEmpty();
+                if (isClaimed
+                        && hosts.get(ids.get(i), Patience.confirmed(limit)).isPresent())
+                    revoked.add(names.get(from + i));
+            }
+        }
+        return revoked;
     }
 
     static Entry verify(byte[] bytes, GroupId group) throws Malformed {
@@ -56,6 +79,10 @@ public final class Revocation {
 
     static RecordId idFor(byte[] tenant) {
         return new RecordId(Suite.hash(LABEL, tenant));
+    }
+
+    private static byte[] tenant(Seed root, String name, GroupClient hosts) {
+        return Token.issue(root, hosts.view(), name, 0).grant().tenant();
     }
 
     private static Entry entry(byte[] tenant, byte[] bytes) {
