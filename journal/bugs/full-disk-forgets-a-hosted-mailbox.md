@@ -10,3 +10,4 @@
 **Cause.** Each run tried once, and only logged the failure.
 
 **Fix.** It tries every ten seconds, and `status` warns meanwhile. To refuse the `open` would keep mail from being read on a full disk.
+Only an `open` that turns `publish` off now fails if that cannot be saved, since the next start would publish the mailbox.

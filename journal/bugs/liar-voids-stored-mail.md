@@ -17,5 +17,7 @@ A host signs for a parcel and then denies it. The other signer is cut off before
 
 **Cost.** A receipt waits for the third host for up to half a round trip. While a host is down or slow, or the way is congested, it takes a second round trip. [The figures](../decisions/what-an-ack-names.md#what-it-costs) are with those for pins. Tombstones are not compacted while a host is down.
 
-**What a liar can still do,** by reading. While the honest signer is silent it can withhold the record that a copy is detached. An ack from beyond that copy on a later connection then names it too. (It could also [withhold a parcel](twin-reader-skips-a-message.md), which is mended.)
-To prevent that, such an ack would have to wait for all three hosts. Parcels of bac96f4a have no signed list.
+**Withholding.** While the honest signer was silent, a liar could [withhold a parcel](twin-reader-skips-a-message.md), or the record that a copy is detached. An ack from beyond it on a later connection then erased a message that its reader did not mean.
+A second model reproduced both at ca6302b1, in `MailboxStoriesTest`. Every copy that a reader goes past now has a pin or is detached. So an ack that passes over one with neither asks all three hosts, and fails while one is silent.
+
+**What a liar can still do,** by reading: withhold both the winning pin and the detaching of a copy whose own pin was outbid, as when two routers chose at once. To prevent that, every ack of keyed mail on a later connection would need all three hosts. Parcels of bac96f4a have no signed list.

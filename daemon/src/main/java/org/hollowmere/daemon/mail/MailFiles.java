@@ -134,6 +134,7 @@ final class MailFiles {
         var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, cacheRoom, newer -> trySave(plan, newer));
         Path file = directory.mailFile(name);
         try {
+            if (!plan.publishes() && Files.exists(directory.hostsFile(name))) markUnpublished(name);
             if (Files.exists(emptiedFile(name))) eraseRead(name, hosted);
             if (Files.exists(file)) move(plan, token, hosted);
             directory.markMailbox(name, false);
@@ -301,12 +302,16 @@ final class MailFiles {
         return directory.hostsFile(name).resolveSibling(name + ".unpublished");
     }
 
+    private void markUnpublished(String name) throws Problem, IOException {
+        if (Files.notExists(unpublishedMark(name))) PrivateFiles.replace(unpublishedMark(name), new byte[0]);
+    }
+
     /** The mark comes first, since the next start publishes a mailbox that has a token and no mark. */
     private synchronized void save(Plan plan, Token token) throws Problem, IOException {
         String name = plan.name();
         Path mark = unpublishedMark(name);
         if (plan.publishes() && Files.exists(mark)) PrivateFiles.delete(mark);
-        if (!plan.publishes() && Files.notExists(mark)) PrivateFiles.replace(mark, new byte[0]);
+        if (!plan.publishes()) markUnpublished(name);
         Path file = directory.hostsFile(name);
         String text = token.revealText() + "\n";
         if (Files.exists(file) && text.equals(Files.readString(file, StandardCharsets.ISO_8859_1))) return;

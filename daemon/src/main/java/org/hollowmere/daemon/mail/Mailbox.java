@@ -15,6 +15,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.MailFiles.Plan;
+import org.hollowmere.daemon.mail.box.Drop;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Verdict;
 import org.hollowmere.daemon.mail.box.StorageFailure;
@@ -403,7 +404,8 @@ public final class Mailbox implements Destination.Listener {
 
     private static boolean warmUp(MailStore store) throws StorageFailure {
         store.warmUp();
-        store.setDropOpen(true);
+        Drop drop = store.storage().drop().orElse(null);
+        if (drop != null) drop.openIfShut();
         return true;
     }
 

@@ -32,6 +32,7 @@ class MailSearchTest {
                 failed++;
                 e.toString().lines().limit(count == 1 ? Long.MAX_VALUE : 1).forEach(System.out::println);
             }
+            if ((seed + 1 - first) % 100 == 0) System.err.println("searched up to " + seed);
         }
         System.out.println(failed + " of " + count + " seeds failed");
         System.exit(Math.min(1, failed));

@@ -7,6 +7,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.daemon.mail.Placement;
 import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
@@ -51,6 +52,55 @@ class MailboxStoriesTest {
             world.sleep(30);
 
             assertThat(texts(later.readAll(token))).containsExactly("withheld", "behind it");
+        });
+    }
+
+    @Test
+    void norByWithholdingThatACopyIsDetachedHaveAnOldAckNameIt() throws Exception {
+        tell(() -> {
+            World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+            liar.lies = List.of();
+            var sender = new Sender(world);
+            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
+            sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, "key");
+            MailRouter first = opened();
+            first.readAll(token);
+            first.leave();
+            MailRouter.Inflow stream = first.new Inflow(sender.keys.address(Suite.crypto()), false);
+            stream.send(model.onSent("again", original.mail), 20);
+            store(stream, "behind it", "");
+            world.sleep(30);
+            liar.lies = List.of(LyingHost.Lie.FALSE_RECEIPT);
+            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine);
+            var _ = world.cut(world.hosts.get(2).machine, it -> it == first.machine);
+            List<MailModel.Showing> shown = first.readAll(token).shown;
+            assertThat(texts(first.connection())).containsExactlyInAnyOrder("s/0", "behind it");
+            first.machine.kill();
+            liar.lies = List.of();
+
+            MailRouter second = opened();
+            shown.stream().filter(it -> it.copy() != original).forEach(second::ack);
+            world.sleep(60);
+            rejoin.run();
+            world.sleep(300);
+
+            assertThat(texts(opened().readAll(token))).contains("s/0");
+        });
+    }
+
+    @Test
+    void theStartOfAnOldRouterLeavesTheDropUnderTheNewToken() throws Exception {
+        tell(() -> {
+            DropAddress drop = new Owner(world, keys, token, false).goAway();
+            MailRouter old = opened();
+            token = world.token("another", 64 << 20);
+            opened().leave();
+            old.restart();
+            world.sleep(60);
+
+            Revocation.publish(world.root, "tenant", world.client(), Duration.ofSeconds(30));
+
+            assertThat(new Sender(world).sendAndWait("s", drop)).isEqualTo("stored");
         });
     }
 

@@ -55,6 +55,9 @@ public interface Drop {
     /** Returns once senders can write to it, or the hosts have refused that. It is quick when it is repeated. */
     void open() throws StorageFailure;
 
+    /** The same, but one that takes letters already stays under the token that it has, which may be another router's. */
+    void openIfShut() throws StorageFailure;
+
     /** Returns once the hosts refuse letters. */
     void shut() throws StorageFailure;
 

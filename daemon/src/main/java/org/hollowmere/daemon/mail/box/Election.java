@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.CopyList.Named;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.store.platform.Futures;
@@ -44,6 +45,9 @@ public final class Election {
          * @return the highest ballot that any of them has
          */
         long prepare(long ballot, Reading keys) throws StorageFailure;
+
+        /** A short page, for which the third host is given some time too. */
+        LogRecovery.Survey survey(Section section, Position after) throws StorageFailure;
 
         /** Returns the highest ballot that the hosts had once they had the record. */
         long writeUnder(long ballot, Item record) throws StorageFailure;
@@ -106,6 +110,31 @@ public final class Election {
         return isChosen
                 ? originals.isAgreed(copy)
                 : originals.hasAgreedLike(copy) && !originals.hasUnpinnedTwin(copy, pass);
+    }
+
+    /**
+     * For a copy that an ack passes over. Its reader's run has pinned or detached it, unless that was of an earlier release. So if
+     * neither is known, a host may be withholding the record, and all three must answer.
+     *
+     * @return the time from which all records are now known
+     */
+    long requireRecordOf(KeyPin copy, long knownFrom) throws StorageFailure, Malformed {
+        long from = Math.max(0, copy.key().storedAt() - 2000 * OwnRecords.EPOCH_SECONDS);
+        if (hosts == null
+                || knownFrom <= from
+                || originals.isDetached(copy)
+                || originals.chosenLike(copy, 0, false).contains(copy)) return knownFrom;
+        for (var after = new Position(from / 1000, 0, 0); ; ) {
+            LogRecovery.Survey survey = hosts.survey(Storage.Section.KEYS, after);
+            if (!survey.isOfAll())
+                throw new StorageFailure(
+                        StorageFailure.Kind.UNAVAILABLE,
+                        "A mail host is silent that may know what that acknowledgement means.",
+                        "Acknowledge those messages once this connection has been shown them.");
+            for (Storage.Item record : survey.page().items()) keys.add(record);
+            if (!survey.page().more()) return from;
+            after = survey.page().items().getLast().name().position();
+        }
     }
 
     /** From now on no ack of their streams names them. */

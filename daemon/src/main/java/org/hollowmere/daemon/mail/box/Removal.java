@@ -34,6 +34,7 @@ final class Removal {
     private final Election election;
 
     private long networkTime;
+    private long recordsKnownFrom = Long.MAX_VALUE;
     private final Set<Position> covered = new LinkedHashSet<>();
     private final List<Name> names = new ArrayList<>();
     private final List<Item> notes = new ArrayList<>();
@@ -111,6 +112,8 @@ final class Removal {
         for (KeyPin copy : KeyPin.parse(row.keyed())) {
             if (isNeeded && copy.seq() >= upTo) break;
             if (keys.isAcknowledged(copy)) continue;
+            if (copy.seq() >= before && copy.seq() < last)
+                recordsKnownFrom = election.requireRecordOf(copy, recordsKnownFrom);
             if (copy.seq() >= upTo || (copy.seq() != last && originals.isDetached(copy))) {
                 isNeeded = true;
             } else if (copy.seq() == last || !originals.isOnlyARepeat(copy)) {

@@ -15,6 +15,7 @@ import org.hollowmere.daemon.mail.drop.DropKey;
 import org.hollowmere.daemon.mail.drop.DropSecrets;
 import org.hollowmere.daemon.mail.drop.Letter;
 import org.hollowmere.daemon.mail.drop.Pass;
+import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.record.Entry;
@@ -73,6 +74,13 @@ public final class HostedDrop implements Drop {
     @Override
     public void open() throws StorageFailure {
         Background.await(beginOpening());
+    }
+
+    /** Hosts show its card only while it takes letters. */
+    @Override
+    public void openIfShut() throws StorageFailure {
+        Receipts card = hosts.check(List.of(secrets.card().id()), HostCalls.NO_CREDENTIAL, false);
+        if (!card.whole(0).assurance().isAtLeast(Assurance.CONFIRMED)) open();
     }
 
     @Override
