@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.Placement.Unsuitable;
 import org.hollowmere.daemon.mail.box.Move;
 import org.hollowmere.daemon.mail.box.OneCopyStorage;
+import org.hollowmere.daemon.mail.box.SpoolingStorage;
 import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
@@ -41,6 +43,9 @@ final class MailFiles {
     static final String NO_FILE = "";
 
     private static final int HEAP_PER_CACHE = 32;
+
+    /** With the time that a router takes to start, it leaves room within the 45 s of promise 4. */
+    private static final Duration SPOOL_AFTER = Duration.ofSeconds(20);
 
     /** @param token null for one copy */
     record Plan(String name, Seed keys, @Nullable Token token, boolean salvages, boolean publishes) {}
@@ -97,6 +102,19 @@ final class MailFiles {
     }
 
     Storage openOneCopy(Plan plan) throws Problem, StorageFailure {
+        Path file = directory.mailFile(plan.name());
+        if (plan.salvages()) salvageIfDamaged(SpoolingStorage.spoolOf(file));
+        if (Files.notExists(file)) return SpoolingStorage.withLeftSpool(file, openOrSalvage(plan));
+        return SpoolingStorage.open(file, quotaBytes, SPOOL_AFTER, () -> {
+            try {
+                return openOrSalvage(plan);
+            } catch (Problem e) {
+                throw new StorageFailure(Kind.DISK_FULL, String.valueOf(e.getMessage()), e.hint());
+            }
+        });
+    }
+
+    private OneCopyStorage openOrSalvage(Plan plan) throws Problem, StorageFailure {
         try {
             return openOneCopy(plan.name());
         } catch (StorageFailure e) {
@@ -107,7 +125,16 @@ final class MailFiles {
         }
     }
 
-    private Storage openOneCopy(String name) throws Problem, StorageFailure {
+    private static void salvageIfDamaged(Path spool) throws StorageFailure {
+        try {
+            if (Files.exists(spool)) OneCopyStorage.open(spool, 0, false).close();
+        } catch (StorageFailure e) {
+            if (!OneCopyStorage.offersSalvage(e)) throw e;
+            OneCopyStorage.salvage(spool);
+        }
+    }
+
+    private OneCopyStorage openOneCopy(String name) throws Problem, StorageFailure {
         Path file = directory.mailFile(name);
         boolean isLost = isLost(name);
         // Such a file is probably being replaced by a backup, which would take the place of all that a new one had
@@ -117,7 +144,7 @@ final class MailFiles {
         }
         if (Files.exists(file)) hadAFile.add(name);
         OldMail.upgrade(file);
-        Storage storage = OneCopyStorage.open(file, quotaBytes, isLost);
+        OneCopyStorage storage = OneCopyStorage.open(file, quotaBytes, isLost);
         hadAFile.add(name);
         try {
             if (Files.notExists(directory.hostsFile(name))) directory.markMailbox(name, true);
@@ -136,7 +163,7 @@ final class MailFiles {
         try {
             if (!plan.publishes() && Files.exists(directory.hostsFile(name))) markUnpublished(name);
             if (Files.exists(emptiedFile(name))) eraseRead(name, hosted);
-            if (Files.exists(file)) move(plan, token, hosted);
+            if (Files.exists(file) || Files.exists(SpoolingStorage.spoolOf(file))) move(plan, token, hosted);
             directory.markMailbox(name, false);
             return hosted;
         } catch (IOException e) {
@@ -194,7 +221,7 @@ final class MailFiles {
     private void move(Plan plan, Token token, HostedStorage hosted) throws Problem, StorageFailure, IOException {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
-        try (Storage here = openOneCopy(name)) {
+        try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
             try {
                 if (Files.notExists(directory.hostsFile(name))) {
                     hosted.probe();

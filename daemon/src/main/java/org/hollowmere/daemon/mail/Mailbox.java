@@ -25,6 +25,7 @@ import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A destination that stays up without an application, and keeps messages until one acknowledges them. While it cannot reach
@@ -61,6 +62,7 @@ public final class Mailbox implements Destination.Listener {
     private boolean isCongested;
     private boolean hasBeenAnswered;
     private boolean isWarm;
+    private boolean hasLoggedRestore;
     private boolean mayBeStale;
     private boolean hasHadTwin;
     private long readerLeftAt;
@@ -248,6 +250,7 @@ public final class Mailbox implements Destination.Listener {
         loadingTimeout.cancel();
         unavailable = null;
         jobs.onLoaded(store);
+        logRestore();
         jobs.run(
                 loaded -> {
                     loaded.storage().prefetch();
@@ -389,7 +392,7 @@ public final class Mailbox implements Destination.Listener {
                 _ -> {
                     isProbing = false;
                     onNotAway(false);
-                    if (!hasBeenAnswered) jobs.run(Mailbox::warmUp, _ -> isWarm = true, _ -> {});
+                    if (!hasBeenAnswered) jobs.run(Mailbox::warmUp, _ -> onWarm(), _ -> {});
                     hasBeenAnswered = true;
                 },
                 failure -> {
@@ -407,6 +410,18 @@ public final class Mailbox implements Destination.Listener {
         Drop drop = store.storage().drop().orElse(null);
         if (drop != null) drop.openIfShut();
         return true;
+    }
+
+    private void onWarm() {
+        isWarm = true;
+        if (!hasLoggedRestore) logRestore();
+    }
+
+    /** A storage may know of it only once something has been read. */
+    private void logRestore() {
+        Optional<String> warning = restoredWarning();
+        warning.ifPresent(LoggerFactory.getLogger("mail")::warn);
+        hasLoggedRestore = warning.isPresent();
     }
 
     private void onNotAway(boolean congested) {

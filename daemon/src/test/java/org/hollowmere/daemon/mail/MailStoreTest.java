@@ -35,8 +35,6 @@ import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
 import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,26 +92,6 @@ class MailStoreTest extends MailStories {
         reopen();
 
         assertThat(texts()).containsExactly("message 0", "message 1", "message 2");
-    }
-
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    @ExpectedToFail("A file is checked as a whole before it takes mail")
-    void aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead() throws Exception {
-        quota = 64 * QUOTA;
-        reopen();
-        for (int i = 0; i < 16; i++) store(stored("a", i, "x".repeat(QUOTA)));
-        long before = bytesReadByThisThread();
-
-        reopen();
-
-        assertThat(store(stored("b", 0, "new"))).containsExactly(SAFE);
-        assertThat(bytesReadByThisThread() - before).isLessThan(Files.size(file) / 2);
-    }
-
-    private static long bytesReadByThisThread() throws IOException {
-        String line = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
-        return Long.parseLong(line.substring("rchar: ".length()));
     }
 
     @Test

@@ -329,8 +329,8 @@ public final class MailStore implements AutoCloseable {
     }
 
     /** Whether it is of no more use, though the mail is sound. */
-    public boolean hasLostItsIndex() {
-        return scratch.hasFailed();
+    public boolean hasFailed() {
+        return scratch.hasFailed() || storage.hasFailed();
     }
 
     /** Stores a batch, and returns the result for each message, in order. */

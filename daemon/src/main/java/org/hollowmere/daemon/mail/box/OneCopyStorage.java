@@ -246,6 +246,28 @@ public final class OneCopyStorage implements Storage {
         }
     }
 
+    /** Moves all parcels of a spool here, whatever the quota, and then deletes it. It is closed in any case. */
+    synchronized void takeIn(OneCopyStorage spool) throws StorageFailure {
+        try (spool) {
+            spool.forEachPage(
+                    Section.PARCELS,
+                    parcels -> spool.erase(explaining(file, () -> {
+                        var items = new ArrayList<Item>();
+                        for (Item parcel : parcels)
+                            items.addAll(Parcel.of(parcel).toItems());
+                        commit(
+                                stamp.withEpoch(spool.newestEpoch()),
+                                items.stream().map(LocalRecords::entry).toList(),
+                                List.of());
+                        return items.stream().map(Item::name).toList();
+                    })));
+        }
+        explaining(spool.file, () -> {
+            delete(spool.file);
+            return true;
+        });
+    }
+
     private static void prepareForNewFile(Path file, boolean wasLost) throws IOException {
         if (RollbackJournal.isHot(RollbackJournal.of(file)))
             throw new Database.Damaged("only its -journal file is left");

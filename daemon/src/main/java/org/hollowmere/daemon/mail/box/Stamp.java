@@ -54,6 +54,10 @@ public record Stamp(long changes, String witness, Continuity continuity, long ne
         return new Stamp(changes, witness, continuity, newestEpoch, parcels);
     }
 
+    Stamp withEpoch(long began) {
+        return new Stamp(changes, witness, continuity, Math.max(newestEpoch, began), unconfirmed);
+    }
+
     Item toItem() {
         var out = new WireWriter();
         Encoding.writeText(out, witness);

@@ -58,6 +58,11 @@ public interface Storage extends AutoCloseable {
         return 0;
     }
 
+    /** Whether it is of no more use until it is opened anew. It does not wait. */
+    default boolean hasFailed() {
+        return false;
+    }
+
     /** Only hosts can keep one. */
     default Optional<? extends Drop> drop() {
         return Optional.empty();

@@ -16,6 +16,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.mail.box.Background;
 import org.hollowmere.daemon.mail.box.Drop;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.StorageFailure;

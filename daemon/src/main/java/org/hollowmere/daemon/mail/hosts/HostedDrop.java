@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.daemon.mail.box.Background;
 import org.hollowmere.daemon.mail.box.Drop;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.StorageFailure;

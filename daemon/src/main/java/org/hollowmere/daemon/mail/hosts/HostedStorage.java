@@ -22,6 +22,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.mail.box.Background;
 import org.hollowmere.daemon.mail.box.Continuity;
 import org.hollowmere.daemon.mail.box.Election;
 import org.hollowmere.daemon.mail.box.LogRecovery;

@@ -1,21 +1,20 @@
-package org.hollowmere.daemon.mail.hosts;
+package org.hollowmere.daemon.mail.box;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 
-/** Calls to the hosts that go on beside their caller. */
-final class Background {
+/** Calls to a storage that go on beside their caller. */
+public final class Background {
     @FunctionalInterface
-    interface Call<T> {
+    public interface Call<T> {
         T make() throws StorageFailure;
     }
 
     private Background() {}
 
-    static <T> CompletableFuture<T> start(Call<T> call) {
+    public static <T> CompletableFuture<T> start(Call<T> call) {
         var result = new CompletableFuture<T>();
         Platform.current().start(() -> {
             try {
@@ -28,7 +27,7 @@ final class Background {
         return result;
     }
 
-    static <T> T await(CompletableFuture<T> result) throws StorageFailure {
+    public static <T> T await(CompletableFuture<T> result) throws StorageFailure {
         try {
             return Futures.await(result);
         } catch (IOException e) {

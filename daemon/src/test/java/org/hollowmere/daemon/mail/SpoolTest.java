@@ -1,0 +1,105 @@
+package org.hollowmere.daemon.mail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hollowmere.daemon.mail.Mail.QUOTA;
+import static org.hollowmere.daemon.mail.Mail.arrival;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.OVER_QUOTA;
+import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.OneCopyStorage;
+import org.hollowmere.daemon.mail.box.SpoolingStorage;
+import org.hollowmere.daemon.mail.box.StorageFailure;
+import org.hollowmere.node.store.DataDirectory;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A mailbox with one copy, whose file takes as long to check as the test wants. */
+class SpoolTest {
+    private final CompletableFuture<Boolean> isChecked = new CompletableFuture<>();
+    private DataDirectory directory;
+    private Path file;
+
+    @BeforeEach
+    void makeFile(@TempDir Path root) throws Exception {
+        directory = new DataDirectory(root);
+        var _ = directory.destinationKeys("box");
+        file = directory.mailFile("box");
+        Mail.put(file, Mail.withKey(arrival("a", 0, "old"), "key"));
+    }
+
+    @Test
+    void itTakesMailBeforeItsFileHasBeenRead() throws Exception {
+        try (MailStore store = openSlowly()) {
+            List<MailStore.Verdict> verdicts =
+                    store(store, Mail.withKey(arrival("b", 0, "again"), "key"), arrival("b", 1, "meanwhile"));
+            List<MailStore.Verdict> tooLong = store(store, arrival("c", 0, "x".repeat(QUOTA / 8)));
+            isChecked.complete(true);
+            assertThat(verdicts).containsOnly(SAFE);
+            assertThat(tooLong).containsExactly(OVER_QUOTA);
+            store.warmUp();
+            store(store, arrival("b", 2, "afterwards"));
+
+            assertThat(Mail.texts(store)).containsExactly("old", "meanwhile", "afterwards");
+            assertThat(SpoolingStorage.spoolOf(file)).doesNotExist();
+            store.remove(Map.of("b", 1L), Long.MAX_VALUE, 0);
+            assertThat(Mail.everythingIn(directory.root())).doesNotContain("meanwhile");
+        }
+        assertThat(textsAfterARestart()).containsExactly("old", "afterwards");
+    }
+
+    @Test
+    void whatItHasTakenOutlastsAFileThatProvesDamaged() throws Exception {
+        byte[] backup = Files.readAllBytes(file);
+        Files.write(file, new byte[backup.length]);
+        try (MailStore store = openSlowly()) {
+            store(store, arrival("b", 0, "meanwhile"));
+            isChecked.complete(true);
+
+            assertThatThrownBy(store::warmUp).hasMessageContaining("damaged");
+            assertThat(store(store, arrival("b", 1, "refused"))).doesNotContain(SAFE);
+        }
+        Files.write(file, backup);
+
+        assertThat(textsAfterARestart()).containsExactly("old", "meanwhile");
+    }
+
+    @Test
+    void aCrashBeforeTheSpoolIsDeletedDoublesNothing() throws Exception {
+        try (MailStore store = openSlowly()) {
+            store(store, arrival("b", 0, "meanwhile"));
+            byte[] spool = Files.readAllBytes(SpoolingStorage.spoolOf(file));
+            isChecked.complete(true);
+            store.warmUp();
+            Files.write(SpoolingStorage.spoolOf(file), spool);
+        }
+        assertThat(textsAfterARestart()).containsExactly("old", "meanwhile");
+        assertThat(SpoolingStorage.spoolOf(file)).doesNotExist();
+    }
+
+    private MailStore openSlowly() throws StorageFailure {
+        return new MailStore(SpoolingStorage.open(file, QUOTA, Duration.ZERO, () -> {
+            isChecked.join();
+            return OneCopyStorage.open(file, QUOTA, false);
+        }));
+    }
+
+    private List<String> textsAfterARestart() throws Exception {
+        var files = new MailFiles(directory, QUOTA);
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
+            return Mail.texts(store);
+        }
+    }
+
+    private static List<MailStore.Verdict> store(MailStore store, MailStore.Arrival... arrivals) {
+        return store.store(List.of(arrivals), 60_000, _ -> {});
+    }
+}
