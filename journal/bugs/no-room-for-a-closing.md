@@ -12,3 +12,7 @@ The reader could be kept waiting, but an empty mailbox is silent too, and `open`
 
 The same follows past 16,384 runs or hours of unread mail, which one closing cannot list. Closings in several records would cure that, and were not built.
 A parcel that bac96f4a wrote again as *kept* at one host outranks its void. That release may have erased its resend, so to make it void could lose mail.
+
+**A second model reading it, at eb417c2d,** narrowed it. A reader's router gave up at the first refusal, and now tries every 20 s (`MailboxStoriesTest.aClosingThatWasRefusedIsWrittenOnceThereIsRoom`). What is left needs the reader to leave, or the first host to return, before there is room.
+It agrees that no fix is left for that. It looked for one that needs no write: on the host's return, the two others lack the parcel, and no signed list has it, which proves that it had no receipt.
+But a host cannot tell that from having lost it with an old disk, and must then copy it. Three holders are what confirmed mail looks like, so to hide it then would lose mail.

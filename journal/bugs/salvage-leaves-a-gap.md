@@ -10,3 +10,5 @@
 [One damaged index](damaged-index-stops-a-mailbox.md) is now mended unasked.
 
 An online backup command would prevent torn copies. It is a feature, and was not built. A mailbox with hosts needs no backup.
+
+**A second model reading it, at eb417c2d,** agrees that no fix is left. A second copy of each parcel in the same file would pass the test, at twice the room, but a torn copy lacks both. To drop what follows the gap would lose confirmed mail that is intact.

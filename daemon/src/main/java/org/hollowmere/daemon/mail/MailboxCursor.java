@@ -24,6 +24,8 @@ public final class MailboxCursor {
         void onSettled(@Nullable Exception failure);
     }
 
+    private static final long NO_ROOM_MILLIS = 20_000;
+
     private record Fetched(List<Shown> messages, boolean hasSpent) {}
 
     /** One of the pass's two kinds of mail, which are fetched side by side. */
@@ -180,12 +182,12 @@ public final class MailboxCursor {
         MailStore store = jobs.store();
         if (ended || closing || store == null || !store.hasOpenLogs()) return;
         closing = true;
-        jobs.run(MailStore::closeOtherLogs, this::onClosed, _ -> onClosed(!jobs.isStopped()));
+        jobs.run(MailStore::closeOtherLogs, this::onClosed, _ -> onClosed(true));
     }
 
-    private void onClosed(boolean mayGoOn) {
-        closing = !mayGoOn;
-        if (mayGoOn && !ended) closeAgain.after(LogRecovery.EVERY_MILLIS);
+    private void onClosed(boolean hadRoom) {
+        closing = jobs.isStopped();
+        if (!closing && !ended) closeAgain.after(hadRoom ? LogRecovery.EVERY_MILLIS : NO_ROOM_MILLIS);
         onStored();
     }
 

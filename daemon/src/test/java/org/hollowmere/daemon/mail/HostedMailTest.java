@@ -303,17 +303,6 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    @ExpectedToFail("A run stores mail before it has read any, so only the time orders two runs")
-    void mailOfTwoRunsKeepsItsOrderWhenTheNetworksTimeGoesBack() throws Exception {
-        storeAt(HOUR, stored(INCOMING, 0, "first"));
-        reopen();
-        storeAt(MINUTE, stored(StreamLabels.of(2), 0, "second"));
-        reopen();
-
-        assertThat(texts()).containsExactly("first", "second");
-    }
-
-    @Test
     void norDoesItTakeThePlaceOfItsResend() throws Exception {
         leaveOnACutOffHost(keyed(1, "failed"));
         assertThat(storeAt(MINUTE, keyed(1, "sent again"))).containsExactly(SAFE);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class MailModel {
     static final long KEY_MILLIS = Duration.ofDays(7).toMillis();
 
+    private static final long KEY_OUTLASTS_LETTER_MILLIS = Duration.ofDays(1).toMillis();
     private static final long NEVER = Long.MAX_VALUE;
 
     /** A message with all its resends. */
@@ -178,8 +179,9 @@ final class MailModel {
             if (failure == null) {
                 isDone = true;
                 for (Showing it : upTo.connection.showingsUpTo(upTo)) {
-                    // One that has expired unacknowledged is replaced by its resend.
-                    if (!it.equals(upTo) && it.copy.expiresAt <= world.now()) continue;
+                    // One that has expired unacknowledged is replaced by its resend. Its own ack counts while its key
+                    // lasts.
+                    if (it.copy.expiresAt <= world.now() - (it.equals(upTo) ? KEY_OUTLASTS_LETTER_MILLIS : 0)) continue;
                     it.copy.mail.acknowledgedAt = Math.min(it.copy.mail.acknowledgedAt, ++clock);
                 }
             } else if (!(failure instanceof StorageFailure)) {

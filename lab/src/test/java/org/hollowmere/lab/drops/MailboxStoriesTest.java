@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.StoredMessage;
+import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.hosts.HostedStorage;
 import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Days;
@@ -90,6 +97,53 @@ class MailboxStoriesTest {
             world.sleep(300);
 
             assertThat(texts(opened().readAll(token))).contains("s/0");
+        });
+    }
+
+    @Test
+    void mailOfTwoRunsKeepsItsOrderWhenTheNetworksTimeGoesBack() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            router.machine.kill();
+            var _ = model.onSent("first", new MailModel.Mail("", world.now()));
+            var first = new MailStore.Arrival(
+                    new StoredMessage(StreamLabels.of(1), 0, keys.address(Suite.crypto()), Bytes.ascii("first")),
+                    new byte[0],
+                    new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
+            try (var run = new MailStore(
+                    new HostedStorage(world.client().network(), () -> {}, keys, token, new AtomicLong(), _ -> {}))) {
+                assertThat(run.store(List.of(first), world.now() + 3_600_000, _ -> {}))
+                        .containsExactly(MailStore.Verdict.SAFE);
+            }
+
+            router.restart();
+            world.sleep(0.01);
+            store(streamTo(router), "second", "");
+
+            assertThat(texts(opened().readAll(token))).containsExactly("first", "second");
+        });
+    }
+
+    @Test
+    void aClosingThatWasRefusedIsWrittenOnceThereIsRoom() throws Exception {
+        tell(() -> {
+            MailRouter writer = opened();
+            var third = world.hosts.get(2).machine;
+            Runnable rejoin = world.cut(third, it -> it != writer.machine);
+            var _ = world.cut(writer.machine, it -> it != third);
+            send(streamTo(writer), "failed", "", 20);
+            world.sleep(5);
+            writer.machine.kill();
+            setFreeSpaceOfTwo(0);
+            world.sleep(70);
+            assertThat(opened().readAll(token).shown).isEmpty();
+
+            setFreeSpaceOfTwo(SimDisk.PLENTY);
+            world.sleep(60);
+            rejoin.run();
+            world.sleep(300);
+
+            assertThat(opened().readAll(token).shown).isEmpty();
         });
     }
 

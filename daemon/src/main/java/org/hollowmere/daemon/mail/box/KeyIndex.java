@@ -78,8 +78,10 @@ final class KeyIndex {
             }
             if (!page.more()) break;
         }
+        // An epoch can be in the future, if the time has gone back.
+        long now = storage instanceof Election.Hosts hosts ? hosts.surelyPast() / 1000 : Long.MAX_VALUE;
         if (!loaded.isEmpty())
-            loadFrom = new Position(Math.max(0, loaded.lastKey().began() - OPEN_EPOCH_SECONDS), 0, 0);
+            loadFrom = new Position(Math.max(0, Math.min(now, loaded.lastKey().began()) - OPEN_EPOCH_SECONDS), 0, 0);
         loaded.headMap(loadFrom).clear();
         synchronized (this) {
             if (!isLoaded) measuredAt = null;

@@ -42,7 +42,7 @@ final class OwnRecords {
     /** When each epoch began, by the count of its first record. It grows by an entry an hour. */
     private final NavigableMap<Long, Long> epochs = new TreeMap<>();
 
-    /** Asked at the first record, since a storage learns of earlier mail as it is moved or listed. */
+    /** Asked until the first parcel, since a storage learns of earlier mail as it is moved or listed. */
     private final LongSupplier earliestEpoch;
 
     private long firstEpoch;
@@ -58,10 +58,11 @@ final class OwnRecords {
     }
 
     synchronized Position next(long networkTime) {
-        if (epochs.isEmpty()) firstEpoch = earliestEpoch.getAsLong();
+        if (newestParcel == 0) firstEpoch = earliestEpoch.getAsLong();
         long now = Math.max(firstEpoch, networkTime / 1000);
         count++;
-        if (epochs.isEmpty() || now - epochs.lastEntry().getValue() > EPOCH_SECONDS) epochs.put(count, now);
+        if (epochs.isEmpty() || epochs.lastEntry().getValue() < Math.max(firstEpoch, now - EPOCH_SECONDS))
+            epochs.put(count, now);
         return at(count);
     }
 

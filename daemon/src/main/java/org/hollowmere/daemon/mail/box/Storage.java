@@ -58,6 +58,9 @@ public interface Storage extends AutoCloseable {
         return 0;
     }
 
+    /** Returns once {@link #newestEpoch} covers all runs that ended before this one began. It is quick when it is repeated. */
+    default void findNewestEpoch() throws StorageFailure {}
+
     /** Whether it is of no more use until it is opened anew. It does not wait. */
     default boolean hasFailed() {
         return false;

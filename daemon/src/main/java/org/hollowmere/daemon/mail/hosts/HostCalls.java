@@ -141,8 +141,17 @@ final class HostCalls implements AutoCloseable {
 
     /** It waits behind long reads, but brings no bodies. */
     Index index(Tag box, RecordId after) throws StorageFailure {
+        return index(longReads, box, after);
+    }
+
+    /** The same, as a short call. */
+    Index peekAtNames(Tag box, RecordId after) throws StorageFailure {
+        return index(shortCalls, box, after);
+    }
+
+    private Index index(GroupClient client, Tag box, RecordId after) throws StorageFailure {
         var request = new Request.Scan(NO_CREDENTIAL, box, Optional.of(after), INDEXED_BYTES, false);
-        Index index = call(wait -> longReads.index(request, wait), patience.multipliedBy(4));
+        Index index = call(wait -> client.index(request, wait), patience.multipliedBy(4));
         confirm(index.quorum());
         return index;
     }

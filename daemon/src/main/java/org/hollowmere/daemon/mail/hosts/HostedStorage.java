@@ -31,6 +31,7 @@ import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
+import org.hollowmere.daemon.mail.box.Turns;
 import org.hollowmere.daemon.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Assurance;
@@ -74,6 +75,8 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     /** The hosts that have answered for each page of keys since a ballot was last written. */
     private final Set<Set<Address>> listersOfKeys = ConcurrentHashMap.newKeySet();
 
+    private final Turns findingEpoch = new Turns();
+    private volatile boolean hasFoundNewestEpoch;
     private volatile @Nullable Item closing;
     private volatile long closingFetchedAt;
 
@@ -203,7 +206,10 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
 
     @Override
     public LogRecovery.Names nameParcels(Position after) throws StorageFailure {
-        Index index = hosts.index(sealer.box(Section.PARCELS), sealer.id(new Name(Section.PARCELS, after)));
+        return namesIn(hosts.index(sealer.box(Section.PARCELS), sealer.id(new Name(Section.PARCELS, after))));
+    }
+
+    private LogRecovery.Names namesIn(Index index) {
         RecordId end = sealer.id(new Name(Section.PARCELS, RESTORED.position()));
         return new LogRecovery.Names(
                 index.versions().entrySet().stream()
@@ -282,6 +288,35 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
         return newestEpoch.get();
     }
 
+    /** Only an epoch that has not surely passed can matter, so this mostly lists nothing. */
+    @Override
+    public void findNewestEpoch() throws StorageFailure {
+        if (hasFoundNewestEpoch) return;
+        try (var _ = findingEpoch.take()) {
+            while (!hasFoundNewestEpoch) hasFoundNewestEpoch = !findNewerEpoch();
+        }
+    }
+
+    /** True if there may be more. A host can invent names, so it must show a parcel that no clock's error explains. */
+    private boolean findNewerEpoch() throws StorageFailure {
+        long past = surelyPast();
+        var from = new Position(Math.max(past / 1000, newestEpoch() + 1), 0, 0);
+        LogRecovery.Names names =
+                namesIn(hosts.peekAtNames(sealer.box(Section.PARCELS), sealer.id(new Name(Section.PARCELS, from))));
+        if (names.positions().isEmpty() && names.next().isEmpty()) return false;
+        long named = names.next().orElseGet(names.positions()::getLast).began();
+        if (1000 * named <= past + HostedDrop.CLOCK_MILLIS) {
+            newestEpoch.accumulateAndGet(named, Math::max);
+            return names.next().isPresent();
+        }
+        Page page = fetch(
+                Section.PARCELS,
+                from,
+                after -> hosts.peek(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, after));
+        page.items().forEach(this::noteEpoch);
+        return page.more();
+    }
+
     @Override
     public Optional<HostedDrop> drop() {
         return Optional.of(drop);
@@ -323,6 +358,10 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     /** Whoever needs what fails here asks again. */
     @Override
     public void prefetch() {
+        var _ = Background.start(() -> {
+            findNewestEpoch();
+            return true;
+        });
         var _ = Background.start(() -> {
             var _ = list(Section.NOTES, Position.START);
             var _ = Background.start(() -> list(Section.KEYS, Position.START));
