@@ -32,8 +32,8 @@ Heap dumps, disks and logs of 20 relays held none of nine addresses, of which th
 
 | area | lead |
 | --- | --- |
-| hosted mail | `confirmWhole` takes two refusals for "nothing written", though a paused third host may store the parcel. A record of pins can outlive an older copy's key. Used labels are not charged to the keys' quota. With one host full and another slow, keyed mail is shown unpinned |
-| labels | Machines that are cloned with the same name, id and path count as one router, so a repeated ack can erase unseen mail. A renamed data directory counts as another, and refuses a reused label's ack: that was shown twice |
+| hosted mail | `confirmWhole` took two refusals for "nothing written", [which is mended](../bugs/refused-parcel-comes-from-a-silent-host.md). A record of pins can outlive an older copy's key. Used labels are not charged to the keys' quota. With one host full and another slow, keyed mail is shown unpinned |
+| labels | Machines that are cloned with the same name, id and path count as one router, so a repeated ack can erase unseen mail. A renamed data directory counts as another, and refuses a reused label's ack: that was shown twice. [No rule depends on the router now](../bugs/old-ack-names-a-reused-label.md) |
 | hosts | Copies ignore `MailPolicy.KEPT_FREE_BYTES`. `replace 2 --seized`, `replace 2` and `--cancel` should lift the guard against two new hosts |
 | streams | With e51c8f90, in three runs of four, streams to a receiver that was nearly always paused failed with `peer_full`, and in none of three at bac96f4a |
 | guards | `PathAttackTest` passes no hops, so it never attacks the new excuse for a guard's failures |

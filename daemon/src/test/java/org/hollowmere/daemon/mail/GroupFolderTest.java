@@ -26,7 +26,6 @@ import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.protocol.Standing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupFolderTest {
     @Test

@@ -23,7 +23,6 @@ public final class SpoolingStorage implements Storage {
     /** Its mail must fit the disk a second time, with a journal. */
     private static final int FREE_PER_SPOOL = 4;
 
-    private final Path file;
     private final CompletableFuture<OneCopyStorage> opening;
     private final OneCopyStorage spool;
     private final long quotaBytes;
@@ -31,9 +30,8 @@ public final class SpoolingStorage implements Storage {
     private volatile @Nullable OneCopyStorage whole;
     private volatile @Nullable StorageFailure failure;
 
-    private SpoolingStorage(
-            Path file, CompletableFuture<OneCopyStorage> opening, OneCopyStorage spool, long quotaBytes) {
-        this.file = file;
+    private SpoolingStorage(CompletableFuture<OneCopyStorage> opening, OneCopyStorage spool, long quotaBytes) {
+
         this.opening = opening;
         this.spool = spool;
         this.quotaBytes = quotaBytes;
@@ -53,7 +51,7 @@ public final class SpoolingStorage implements Storage {
                         .disk()
                         .freeSpace(file.toAbsolutePath().resolveSibling(""));
                 long room = Math.min(quotaBytes / QUOTA_PER_SPOOL, free / FREE_PER_SPOOL);
-                return new SpoolingStorage(file, opening, OneCopyStorage.open(spoolOf(file), room, false), quotaBytes);
+                return new SpoolingStorage(opening, OneCopyStorage.open(spoolOf(file), room, false), quotaBytes);
             }
         } catch (IOException | StorageFailure _) {
             // Senders wait for the file then.
