@@ -5,7 +5,7 @@
     Test: OutputQueueTest
     Found by: a model reading the documents and the journal, at bac96f4a
 
-None loses anything or gives a wrong answer. Only the last has a test. The cures were weighed by reading, and none was built.
+None loses anything or gives a wrong answer. Only the last has a test. The cures in the table were weighed by reading, and none of those was built.
 
 | stall | why it stays, and what to try |
 | --- | --- |
@@ -13,4 +13,8 @@ None loses anything or gives a wrong answer. Only the last has a test. The cures
 | After a power cut, nothing is confirmed until two hosts have read their files | [A damaged index may hide mail](large-host-starts-late.md). Try taking new records before vouching for reads |
 | A damaged host with no room for a second copy stays "starting" | Mending in place could destroy the only copy. Try discarding the file once the other two vouch for all |
 | A full collection stops a router with 100,000 streams for 2.6 s | Try a concurrent collector for large heaps |
-| Fourteen applications that each leave a message of 1 MiB unread keep such messages from all others, which fail with `peer_full` | Push-out takes no line that is begun. It would have to hang up on a reader, and so to tell a stuck one from a slow one |
+| Fourteen readers of mailboxes that each leave a message of 1 MiB half read keep such messages from all others | A mailbox's line names its event first, so it cannot be withdrawn. Try putting that last, as for other messages |
+
+**Cured for destinations without a mailbox.** There too fourteen stuck readers made all other long messages fail with `peer_full`, and for good, since a line that is begun was never pushed out.
+A connection that has read nothing for 10 s now makes way for any that is reading. Its begun line ends as `withdrawn`, and that stream fails with `peer_full`.
+The old test's readers had had no time to read, so it could not tell stuck ones from busy ones. Its replacement has them stop in mid-line.

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class Budget {
     private final SequencedSet<Budget> holders = new LinkedHashSet<>();
 
     private long used;
+    private boolean stuck;
 
     public Budget(long limit) {
         this(limit, null, null);
@@ -46,6 +48,15 @@ public final class Budget {
         return new Budget(shareLimit, this, pushOut);
     }
 
+    /** A queue that is not draining makes way for any that is, however long they are. */
+    public void setStuck(boolean isStuck) {
+        stuck = isStuck;
+    }
+
+    public boolean isStuck() {
+        return stuck;
+    }
+
     /** Whether there is room for a small item. An empty queue always has that, so no other can block it. */
     public boolean hasRoom() {
         return used == 0 || (used < limit && (whole == null || used < 2 * whole.free()));
@@ -59,7 +70,8 @@ public final class Budget {
     public boolean makeRoomFor(int bytes) {
         while (!hasRoomFor(bytes)) {
             if (bytes <= SMALL_ITEM || whole == null || used >= limit) return false;
-            if (!whole.pushOutLongest(used + 2L * bytes)) return false;
+            long longerThan = used + 2L * bytes;
+            if (!whole.pushOutLongest(other -> other.used > (other.stuck && !stuck ? SMALL_ITEM : longerThan))) return false;
         }
         return true;
     }
@@ -67,7 +79,7 @@ public final class Budget {
     /** For queues that learn an item's size only by taking it. Of equally long ones, the latest makes way. */
     public void pushOutExcess() {
         boolean isOver = free() < 0;
-        while (isOver) isOver = pushOutLongest(0) && free() < 0;
+        while (isOver) isOver = pushOutLongest(_ -> true) && free() < 0;
     }
 
     /** Whether an item that has been taken is not small, and has passed the parent's limit. */
@@ -89,9 +101,9 @@ public final class Budget {
         if (used == 0) whole.holders.remove(this);
     }
 
-    private boolean pushOutLongest(long longerThan) {
+    private boolean pushOutLongest(Predicate<Budget> among) {
         List<Budget> longestFirst = holders.reversed().stream()
-                .filter(holder -> holder.used > longerThan)
+                .filter(among)
                 .sorted(Comparator.comparingLong(holder -> -holder.used))
                 .toList();
         for (Budget holder : longestFirst) {

@@ -26,6 +26,9 @@ final class ApiConnection implements LongLines.Connection {
     /** While a connection is not read, only a write shows that its application has gone. */
     private static final long KEEPALIVE_MILLIS = 250;
 
+    /** An application that has read nothing for so long may lose unread messages, if others need the room. */
+    private static final long STUCK_MILLIS = 10_000;
+
     /** Two fill the buffer, and the third meets the end. */
     private static final int READS_AHEAD = 3;
 
@@ -42,6 +45,7 @@ final class ApiConnection implements LongLines.Connection {
     private final ApiSession session;
     private final SelectionKey key;
     private final Timer keepalive;
+    private final Timer stuck;
     private boolean ioScheduled;
     private boolean hangingUp;
     private boolean closed;
@@ -63,6 +67,7 @@ final class ApiConnection implements LongLines.Connection {
         session = new ApiSession(
                 services, outputQueue, waitingSends, this::scheduleIo, this::hangUp, this::hasInputEnded);
         keepalive = loop.timer(() -> outputQueue.add(Json.object("event", "keepalive")));
+        stuck = loop.timer(outputQueue::onStuck);
         key = loop.register(channel, SelectionKey.OP_READ, this::onReady);
     }
 
@@ -100,7 +105,10 @@ final class ApiConnection implements LongLines.Connection {
         ioScheduled = false;
         if (closed) return;
         try {
+            long written = outputQueue.bytesWritten();
             boolean flushed = outputQueue.flush(channel, scratch);
+            if (flushed) stuck.cancel();
+            else if (outputQueue.bytesWritten() > written || !stuck.isSet()) stuck.after(STUCK_MILLIS);
             if (hangingUp && flushed) {
                 close();
                 return;
@@ -183,6 +191,7 @@ final class ApiConnection implements LongLines.Connection {
         if (closed) return;
         closed = true;
         keepalive.cancel();
+        stuck.cancel();
         try (channel) {
             outputQueue.flush(channel, scratch);
         } catch (IOException _) {

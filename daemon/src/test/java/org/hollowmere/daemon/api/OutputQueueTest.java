@@ -10,6 +10,7 @@ import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -193,14 +194,65 @@ class OutputQueueTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/stalls-under-large-loads.md")
-    void soDoFourteen() {
+    void soDoFourteenThatHaveStoppedInMidLine() throws IOException {
         var all = new Budget(19 << 20);
         byte[] large = new byte[1 << 20];
-        for (int i = 0; i < 14; i++) new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate());
+        var fate = new Fate();
+        var sockets = new LinkedHashMap<OutputQueue, SlowSocket>();
+        for (int i = 0; i < 14; i++) {
+            var stuck = new OutputQueue(all, () -> {});
+            stuck.addMessage("s", "x", 0, large, fate);
+            sockets.put(stuck, stopInMidLine(stuck));
+        }
 
         assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
                 .isTrue();
+
+        assertThat(fate.heard).containsExactly("pushed out");
+        var events = new ArrayList<Object>();
+        for (var each : sockets.entrySet()) {
+            each.getValue().room = Integer.MAX_VALUE;
+            each.getKey().flush(each.getValue(), ByteBuffer.allocate(1 << 16));
+            each.getValue().lines().forEach(line -> events.add(line.get("event")));
+        }
+        assertThat(events).hasSize(14).containsOnly("message", "withdrawn").containsOnlyOnce("withdrawn");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/stalls-under-large-loads.md")
+    void andFourteenReadersOfMailboxes() throws IOException {
+        var all = new Budget(19 << 20);
+        byte[] large = new byte[1 << 20];
+        for (int i = 0; i < 14; i++) {
+            var stuck = new OutputQueue(all, () -> {});
+            stuck.addStoredMessage(Map.of("data", large), large, () -> {});
+            stopInMidLine(stuck);
+        }
+
+        assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
+                .isTrue();
+    }
+
+    @Test
+    void oneThatReadsAgainKeepsItsMessage() throws IOException {
+        var all = new Budget(2 << 20);
+        byte[] large = new byte[1 << 20];
+        var slow = new OutputQueue(all, () -> {});
+        slow.addMessage("s", "x", 0, large, new Fate());
+        SlowSocket itsSocket = stopInMidLine(slow);
+        itsSocket.room = 1;
+        slow.flush(itsSocket, ByteBuffer.allocate(1 << 16));
+
+        assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
+                .isFalse();
+    }
+
+    private static SlowSocket stopInMidLine(OutputQueue stuck) throws IOException {
+        var itsSocket = new SlowSocket();
+        itsSocket.room = 200_000;
+        stuck.flush(itsSocket, ByteBuffer.allocate(1 << 16));
+        stuck.onStuck();
+        return itsSocket;
     }
 
     @Test
