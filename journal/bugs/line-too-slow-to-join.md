@@ -18,5 +18,5 @@ On such a line a running router kept its links, and carried messages. After a re
 
 Rejected: longer dials for everyone, since builds and lookups would learn of a dead router twice as late; and trusting the machine's own clock within the answers' range, which can be a whole round trip off.
 
-**What remains.** The tests add 3.2 s, for a relay and for an unlisted server. Beyond 5 s a router still cannot join, and nothing between the two was run. It was not run on real processes.
+**What remains.** The tests add 3.2 s, for a relay and for an unlisted server. [Slower lines](round-trips-over-five-seconds.md) were taken up later. It was not run on real processes.
 A mail host's deadline for a write does not take the excess error off.

@@ -1,14 +1,26 @@
-# A router whose round trips take over 5 s does not come back after a restart
+# A router whose round trips take over 5 s is not back within 45 s of a restart
 
-    Findings: W23
+    Findings: W23, K57
     Status: open
-    Test: SlowLineTest.andIfARoundTripTakesOverFiveSeconds (expected to fail)
+    Test: SlowLineTest.beyondFiveItStillComesBack, SlowLineTest.andInTimeIfARoundTripTakesNearlyEightSeconds (expected to fail)
     Found by: a model reading the changed tests, at 0bc6f9fe
 
-**How it shows.** With 5.2 s added to its line, a restarted relay's destination is not reached within 45 s.
+**How it showed.** With 5.2 s added to its line, a restarted relay's destination was never reached.
 
-**Cause.** [The clock takes no answer that took over 5 s](line-too-slow-to-join.md), and a router that is unsure of the time does not publish.
+**Cause.** [Dials and the clock took no answer that took over 5 s](line-too-slow-to-join.md), and a router that is unsure of the time does not publish.
 
-Some round trip is too long for any design to meet 45 s. Nobody has shown that 5 s is, and nothing requires that such a router never joins.
+**Partly cured.** Both now wait for up to 8 s on such a line. These are the seconds until the destination is reached, in virtual time, for a relay and an unlisted server on one to three seeds:
 
-**Not tried.** The clock's excess error is already taken off each freshness signature and deadline, up to 1 s. A larger excess would leave shorter signatures, which must be renewed more often on the same slow line.
+| added to the line, s | 3.2 | 3.8 | 4.4 | 4.9 | 5.2 | 6.5 | 7.5 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 27 | 31 to 33 | 35 | 38 to 40 | not in 90 | not in 90 | |
+| after | | | | | 40 to 49 | 52 to 82 | 55 to 62 |
+
+**Cost.** The clock's excess error can be 2.5 s, where it was 1. It is taken off every deadline and freshness signature, as before.
+
+**What is left.** A restart takes seven or eight round trips in turn, so from about 5 s it misses promise 4. Learning the time and the relays, building, and publishing each need the one before.
+Saving that the line is slow could spare the first dial, which would only move the limit: for any design, some round trip is too long.
+Beyond 8 s a router still cannot join. A signature is good for 24 s and is renewed at each replica after 16, which leaves little more for the error and the way there.
+
+**Two more effects of slow lines,** by reading, cost speed and fail nothing. A line whose round trips stay over 1.15 s [counts as late](../decisions/lateness.md), so its timeouts stay stretched.
+A router without a wide guard [stays at about 2.8 MB/s](../decisions/fast-transfers.md): drawing another guard for speed would let a peer that sends much have guards drawn.

@@ -22,7 +22,7 @@ public final class Links {
     public static final long SILENCE_MILLIS = 2_000;
 
     /** The longest round trip for which a router waits, however slow its line is. */
-    public static final long MAX_PATIENCE_MILLIS = 5_000;
+    public static final long MAX_PATIENCE_MILLIS = 8_000;
 
     /** For the limit on the uplink, when the operator has set none. */
     public static final int NO_LIMIT = Integer.MAX_VALUE;

@@ -37,18 +37,32 @@ class SlowLineTest {
     }
 
     @Test
+    void orOverFour() throws Refused {
+        assertReachedAfterRestart(4_200);
+    }
+
+    @Test
+    void beyondFiveItStillComesBack() throws Refused {
+        assertReachedAfterRestart(6_000, 120);
+    }
+
+    @Test
     @ExpectedToFail("journal/bugs/round-trips-over-five-seconds.md")
-    void andIfARoundTripTakesOverFiveSeconds() throws Refused {
-        assertReachedAfterRestart(5_200);
+    void andInTimeIfARoundTripTakesNearlyEightSeconds() throws Refused {
+        assertReachedAfterRestart(7_800);
     }
 
     private void assertReachedAfterRestart(int delayMillis) throws Refused {
+        assertReachedAfterRestart(delayMillis, 45);
+    }
+
+    private void assertReachedAfterRestart(int delayMillis, int seconds) throws Refused {
         App before = machine.host();
         App sender = network.relays.getLast().host();
         network.uplinkDelays.put(machine.endpoint, delayMillis);
         machine.restart();
         App after = machine.open(before.keys);
-        for (int second = 0; second < 45 && after.received.isEmpty(); second += 3) {
+        for (int second = 0; second < seconds && after.received.isEmpty(); second += 3) {
             sender.connect(after).send(new Message(new byte[1]));
             network.run(3_000);
         }
