@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination whose conversations can keep its line full, while its relays report queues. */
 class StreamAdmissionTest {
@@ -126,6 +127,16 @@ class StreamAdmissionTest {
         alice.tunnels().reportQueues(0);
         world.run(20_000);
         assertThat(told).containsExactly(waiting);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/congestion-shuts-some-messages-out.md")
+    void openStreamsDoNotKeepEveryNewOneOutForMinutes() {
+        congest();
+        int started = 0;
+        for (int i = 0; i < 12; i++, runCongested(10)) if (sendsNow(connect(stranger()))) started++;
+
+        assertThat(started).isGreaterThan(6);
     }
 
     @Test

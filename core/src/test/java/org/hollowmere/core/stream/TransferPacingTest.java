@@ -6,6 +6,7 @@ import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.hollowmere.core.tunnel.client.Lane;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination that has transferred nothing, and has just had one report of widespread congestion. */
 class TransferPacingTest {
@@ -88,6 +89,17 @@ class TransferPacingTest {
     void aMessageThatWasAcceptedBeforeTheCongestionLastedDoesNotTimeOut() {
         Letter letter = alice.app().send(alice.app().connect(bob.address), 200_000);
         reportEvery(1_000, Stream.OUTCOME_WITHIN_MILLIS);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/congestion-shuts-some-messages-out.md")
+    void norDoesOneWhoseLineNarrowsAfterwards() {
+        world.run(60_000);
+        Letter letter = alice.app().send(alice.app().connect(bob.address), 1_000_000);
+        alice.uplinkDatagrams = 5;
+        world.run(Stream.OUTCOME_WITHIN_MILLIS);
+
         assertThat(letter.delivered).isTrue();
     }
 

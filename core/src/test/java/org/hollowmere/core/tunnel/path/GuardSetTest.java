@@ -22,6 +22,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardSetTest {
     private static final PathPolicy VISITOR = new PathPolicy(GuardSet.IN_USE, PathPolicy.GuardRule.FIRST_ONLY, null);
@@ -48,6 +49,17 @@ class GuardSetTest {
     void refusalsBringInNoGuardForAVisitor() {
         follow(VISITOR);
         assertThat(triedWhileAllRefuse()).isEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/two-guards-become-one.md")
+    void theLastTwoUsableGuardsShareTheTunnelsThoughOneHasFailedMore() {
+        follow(VISITOR);
+        for (int i = 0; i < 2; i++) Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0)).backOff(60_000);
+        Guard unlucky = Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0));
+        for (int i = 0; i < 3; i++) unlucky.onBuildEnded(false, List.of());
+
+        assertThat(guards.choose(RateClass.CHAT, 2, relay -> relay.equals(unlucky.contact()) ? 0 : 3)).isSameAs(unlucky);
     }
 
     @Test

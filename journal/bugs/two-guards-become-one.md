@@ -1,0 +1,23 @@
+# In an outage, a router with two usable guards often puts every tunnel on one
+
+    Findings: K58
+    Status: open
+    Test: GuardSetTest.theLastTwoUsableGuardsShareTheTunnelsThoughOneHasFailedMore (expected to fail)
+    Found by: a model tracing slow messages in a simulated outage, before bac96f4a
+
+**How it shows.** One more death then takes all of its tunnels, and messages wait for new ones. That costs time, and gives no wrong answer.
+
+**Cause.** A guard is skipped when its count of failures is 2.5 above the median of those in use. Of two, the median is the lesser, and in an outage other hops' deaths soon make such a gap.
+
+**Tried: the greater of the two,** so that both are used. `PathAttackTest`, cut to two guards in use, with 400 victims, gives the share of tunnels whose both ends an attacker holds if he fails all other paths:
+
+| his share of relays | today | with both used |
+| --- | --- | --- |
+| 1% | 0.00% | 1.0% |
+| 5% | 0.33% | 5.5% |
+| 20% | 8.9% | 23.1% |
+
+So it was not kept. A router cannot tell that guard from an unlucky one. Whatever rule retries a failing guard until it has a tunnel gives a hostile one a tunnel of its choice. Drawing a third guard in its place lets an attacker force draws.
+
+**Also open: a floodfill whose line has narrowed drops forwarded lookups without a word.** It sheds them because a reply would queue for over a second, and a "busy" would wait in the same queue.
+By then the client has asked another. That is from reading; it was not built, and has no test.
