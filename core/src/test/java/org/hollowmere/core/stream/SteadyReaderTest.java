@@ -2,10 +2,14 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application that reads steadily, but more slowly than its peer writes. */
 @Tag("slow")
@@ -26,6 +30,30 @@ class SteadyReaderTest {
     @Test
     void andWhenTheNetworkHoldsItsReceiptsUp() {
         assertNothingFails(80, 5_000, 8_000);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/shared-reader-fails-its-streams.md")
+    void soIsASecondStreamToTheSameReader() {
+        var world = new FakeNetwork(1);
+        FakeDestination alice = world.destination();
+        FakeDestination bob = world.destination();
+        bob.ackMillis = -1;
+        var unread = new ArrayDeque<Runnable>();
+        var shown = new HashMap<Stream, Long>();
+        bob.app().onMessage = stream -> {
+            long seq = shown.merge(stream, 1L, Long::sum) - 1;
+            unread.add(() -> bob.app().acknowledge(stream, seq));
+        };
+        var streams = new ArrayList<Stream>();
+        for (int millis = 0; millis < 130_000; millis += 20, world.run(20)) {
+            if (millis == 0 || millis == 20_000) streams.add(alice.app().connect(bob.address));
+            if (millis == 70_000) streams.clear();
+            for (Stream stream : streams) alice.turn(() -> { while (stream.hasRoom()) alice.app().trySend(stream, 20); });
+            if (!unread.isEmpty()) bob.turn(unread.remove());
+        }
+
+        assertThat(world.ledger.delivered()).isEqualTo(world.ledger.letters.size());
     }
 
     private static void assertNothingFails(int millisForEach, int offeredMeanwhile) {
