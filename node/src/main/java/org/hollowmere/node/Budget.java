@@ -71,7 +71,8 @@ public final class Budget {
         while (!hasRoomFor(bytes)) {
             if (bytes <= SMALL_ITEM || whole == null || used >= limit) return false;
             long longerThan = used + 2L * bytes;
-            if (!whole.pushOutLongest(other -> other.used > (other.stuck && !stuck ? SMALL_ITEM : longerThan))) return false;
+            if (!whole.pushOutLongest(other -> other.used > (other.stuck && !stuck ? SMALL_ITEM : longerThan)))
+                return false;
         }
         return true;
     }

@@ -338,6 +338,16 @@ public final class Links {
         return context.capacity().kbit();
     }
 
+    /** The capacity by which a relay may accept tunnels. */
+    public int reservableKbit() {
+        return context.capacity().reservableKbit();
+    }
+
+    /** The relay has accepted a tunnel, and its reservations now need an uplink of that rate. */
+    public void onReserved(int neededKbit) {
+        context.capacity().onReserved(neededKbit);
+    }
+
     /** What the uplink is known to carry. {@link #capacityKbit} runs ahead of this, to attract the load that tests it. */
     public int knownCapacityKbit() {
         return context.capacity().knownKbit();

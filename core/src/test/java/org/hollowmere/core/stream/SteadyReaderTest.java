@@ -49,7 +49,10 @@ class SteadyReaderTest {
         for (int millis = 0; millis < 130_000; millis += 20, world.run(20)) {
             if (millis == 0 || millis == 20_000) streams.add(alice.app().connect(bob.address));
             if (millis == 70_000) streams.clear();
-            for (Stream stream : streams) alice.turn(() -> { while (stream.hasRoom()) alice.app().trySend(stream, 20); });
+            for (Stream stream : streams)
+                alice.turn(() -> {
+                    while (stream.hasRoom()) alice.app().trySend(stream, 20);
+                });
             if (!unread.isEmpty()) bob.turn(unread.remove());
         }
 

@@ -10,7 +10,6 @@ import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class UnmeasuredLineTest {
@@ -25,7 +24,6 @@ class UnmeasuredLineTest {
     }
 
     @Test
-    @ExpectedToFail("it admits tunnels by the rate that it assumes: narrow-relays-accept-too-many-tunnels")
     void norDoesOneThatIsNot() throws Exception {
         assertThat(mostReservedKbit(false)).isLessThanOrEqualTo(UP_KBIT * RateClass.RESERVABLE_SHARE);
     }

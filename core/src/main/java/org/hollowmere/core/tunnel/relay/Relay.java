@@ -76,7 +76,7 @@ public final class Relay {
         shedder = new LoadShedder(env.timers(), this::hasStandingQueue, links::capacityKbit, others);
         admission = new TunnelAdmission(
                 env.timers(),
-                () -> Math.min(links.capacityKbit(), limitKbit),
+                () -> Math.min(links.reservableKbit(), limitKbit),
                 relaySubnets,
                 this::isUplinkFull,
                 env.memory());

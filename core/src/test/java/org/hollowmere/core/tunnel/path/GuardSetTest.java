@@ -55,11 +55,13 @@ class GuardSetTest {
     @ExpectedToFail("journal/bugs/two-guards-become-one.md")
     void theLastTwoUsableGuardsShareTheTunnelsThoughOneHasFailedMore() {
         follow(VISITOR);
-        for (int i = 0; i < 2; i++) Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0)).backOff(60_000);
+        for (int i = 0; i < 2; i++)
+            Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0)).backOff(60_000);
         Guard unlucky = Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0));
         for (int i = 0; i < 3; i++) unlucky.onBuildEnded(false, List.of());
 
-        assertThat(guards.choose(RateClass.CHAT, 2, relay -> relay.equals(unlucky.contact()) ? 0 : 3)).isSameAs(unlucky);
+        assertThat(guards.choose(RateClass.CHAT, 2, relay -> relay.equals(unlucky.contact()) ? 0 : 3))
+                .isSameAs(unlucky);
     }
 
     @Test
