@@ -248,7 +248,10 @@ final class SimJournalist extends Person {
             FilesLink link = letter.files();
             if (link == null) continue;
             ByteArrayOutputStream file = desk.attachments().has(link) ? new ByteArrayOutputStream() : null;
-            if (file != null) desk.attachments().copy(letter, 0, file);
+            if (file != null) {
+                desk.attachments().copy(letter, 0, file);
+                world.log.note(name, "has the file of " + letter.text());
+            }
             boolean lost = file == null && stored.marks().contains(StoredLetter.Mark.FILES_LOST);
             if (lost && filesSaidToBeLost.add(letter.text())) world.judge.onFileSaidToBeLost(this, letter.text());
             List<String> said = lost ? List.of(Text.of("desk_files_lost")) : warnings;

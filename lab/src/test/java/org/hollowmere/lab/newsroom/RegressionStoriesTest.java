@@ -584,7 +584,7 @@ class RegressionStoriesTest {
         assertThat(log.lines())
                 .anyMatch(line -> line.endsWith("sees [tip 0, tip 1]"))
                 .anyMatch(line -> line.endsWith("switches off host 1"));
-        assertThat(told(log, "Ada")).noneMatch(line -> line.contains("files"));
+        assertThat(log.lines()).anyMatch(line -> line.endsWith("has the file of tip 0"));
     }
 
     private static void assertBenSeesOnlyTheLastTip(Log log) {

@@ -386,7 +386,10 @@ final class Copier implements AutoCloseable {
             // While catching up, the policy may lack the records by which it decides.
             if (today.hasExpired(entry.expires())
                     && !host.seat.awaits(address)
-                    && !host.shelf.read(holdings -> host.policy.keeps(entry, holdings, today))) return Optional.empty();
+                    && !host.shelf.read(holdings -> host.policy.keeps(entry, holdings, today))) {
+                hasDeclinedExpired = true;
+                return Optional.empty();
+            }
             host.policy.verifyCopy(entry);
             return Optional.of(entry);
         } catch (Malformed e) {
