@@ -208,7 +208,7 @@ public final class RosterPublication implements AutoCloseable {
     private Reading read() throws IOException {
         var entries = new ArrayList<RosterEntry>();
         Page last = group.readToEnd(
-                Records.directory(0, 0),
+                Records.wholeRoster(),
                 NO_CREDENTIAL,
                 Cursor.START,
                 _ -> true,

@@ -39,12 +39,20 @@ public record Records(NewsroomId newsroom) implements Format {
     /** A prekey is in the box that has the number of its week. */
     private static final Tag ROSTER_BOX = Tag.numbered(-1);
 
+    /** Apart, since a source of bac96f4a would take a release for a forgery, and read no later entry. */
+    private static final Tag RELEASES_BOX = Tag.numbered(-2);
+
     public static RecordId idOf(ItemId item) {
         return new RecordId(item.reveal());
     }
 
     public static ItemId itemOf(RecordId record) {
         return new ItemId(record.reveal());
+    }
+
+    /** With its releases. Anyone may list it. */
+    public static Selection wholeRoster() {
+        return select(List.of(ROSTER_BOX, RELEASES_BOX), Kind.ROSTER_ENTRY).inlined();
     }
 
     /** The roster, with the prekeys of those weeks. Anyone may list it. */
@@ -125,7 +133,8 @@ public record Records(NewsroomId newsroom) implements Format {
                 int expires =
                         entry.statement() instanceof RosterEntry.Renewal renewal ? renewal.spentOn() : Entry.NEVER;
                 var id = new RecordId(Suite.hash("roster entry", Encoding.bytesOf(entry.statement()::write)));
-                yield Entry.of(id, 0, kind, ROSTER_BOX, expires, DIRECTORY, bytes);
+                Tag box = entry.statement() instanceof RosterEntry.Release ? RELEASES_BOX : ROSTER_BOX;
+                yield Entry.of(id, 0, kind, box, expires, DIRECTORY, bytes);
             }
             case NewsroomRecord.Prekey(var _, WeeklyPrekey prekey) -> {
                 var id = new RecordId(Suite.hash("prekey", prekey.journalist().reveal(), Bytes.of(prekey.week())));
