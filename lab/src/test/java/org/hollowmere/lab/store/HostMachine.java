@@ -44,6 +44,8 @@ final class HostMachine {
     /** The machines that it cannot reach, by their numbers. */
     int cut;
 
+    long quota = 1L << 30;
+
     SimDisk.Image snapshot = SimDisk.Image.EMPTY;
 
     private @Nullable StoreHost host;
@@ -77,7 +79,7 @@ final class HostMachine {
         started.start(() -> {
             try {
                 Importer.Migration migration = founding ? Importer::found : Importer.Migration.NONE;
-                var opened = new StoreHost(machine.disk().folder(), key, new Mirror(), 1L << 30, migration);
+                var opened = new StoreHost(machine.disk().folder(), key, new Mirror(), quota, migration);
                 network.listen(
                         started,
                         key.address(),

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.protocol.Range;
@@ -21,15 +22,20 @@ public record Upkeep(Shelf shelf, Bulk bulk) {
 
     /** Erases what has expired by both clocks and the policy does not keep, and the chunks of abandoned uploads. */
     public void expire(Today today) throws IOException {
-        var due = new Range.Key(today.earliest(), Range.Key.LAST.id());
-        for (Optional<Range.Key> at = Optional.of(Range.Key.FIRST); at.isPresent(); Futures.sleep(PAUSE)) {
-            Range.Key after = at.get();
-            at = shelf.use(table -> expireSome(table, table.range(after, due, Range.SIZE), today));
-        }
+        expire(today, _ -> true);
         for (List<Holding> page = bulk.list(Optional.empty(), true);
                 !page.isEmpty();
                 page = bulk.list(Optional.of(page.getLast().id()), true)) {
             for (Holding unfinished : page) bulk.dropIfAbandoned(unfinished.id(), today.earliest());
+        }
+    }
+
+    /** Only records, and only those. */
+    public void expire(Today today, Predicate<Entry> among) throws IOException {
+        var due = new Range.Key(today.earliest(), Range.Key.LAST.id());
+        for (Optional<Range.Key> at = Optional.of(Range.Key.FIRST); at.isPresent(); Futures.sleep(PAUSE)) {
+            Range.Key after = at.get();
+            at = shelf.use(table -> expireSome(table, table.range(after, due, Range.SIZE), today, among));
         }
     }
 
@@ -74,8 +80,8 @@ public record Upkeep(Shelf shelf, Bulk bulk) {
     }
 
     /** Returns the last that it has dealt with. */
-    private Optional<Range.Key> expireSome(RecordTable table, List<RecordTable.Keyed> due, Today today)
-            throws IOException {
+    private Optional<Range.Key> expireSome(
+            RecordTable table, List<RecordTable.Keyed> due, Today today, Predicate<Entry> among) throws IOException {
         var done = new ArrayList<Range.Key>();
         if (due.isEmpty()) return Optional.empty();
         shelf.change(table, () -> {
@@ -84,7 +90,8 @@ public record Upkeep(Shelf shelf, Bulk bulk) {
                 Row row = table.row(each.line().id())
                         .filter(it -> today.hasExpired(it.expires()))
                         .orElseThrow(() -> new Database.Damaged("an index has a wrong date"));
-                if (!shelf.policy().keeps(table.entry(row), table, today)) table.erase(row);
+                Entry entry = table.entry(row);
+                if (among.test(entry) && !shelf.policy().keeps(entry, table, today)) table.erase(row);
                 done.add(each.key());
             }
         });

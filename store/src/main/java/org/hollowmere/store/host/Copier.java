@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,7 @@ import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.disk.Reads;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.disk.Trust;
+import org.hollowmere.store.disk.Upkeep;
 import org.hollowmere.store.disk.Writer;
 import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.View;
@@ -38,11 +40,13 @@ import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,6 +103,10 @@ final class Copier implements AutoCloseable {
     /** Whether an overdue record has been stored since. The policy may keep others for its sake, as it does a letter's files. */
     private boolean hasStoredOverdue;
 
+    /** Why this pass could not store a record. It then goes on only for those that may make room. */
+    private HostChannel.@Nullable Declined noRoom;
+
+    private OptionalLong soughtRoomAt = OptionalLong.empty();
     private volatile boolean closed;
 
     /** @param run this host's. Without one, it only exchanges views. */
@@ -187,6 +195,9 @@ final class Copier implements AutoCloseable {
             var _ = peer.ask(new Request.Hello(false), Response.Done.class);
             return;
         }
+        // What was refused may have replaced a record, so that skimming does not count.
+        if (noRoom != null) skimmed = copied;
+        noRoom = null;
         Seat.Round round = host.seat.round();
         boolean isAwaited = host.seat.awaits(address);
         if (hasNews.getAndSet(false)) peer.tell(new Request.Hello(true));
@@ -197,12 +208,32 @@ final class Copier implements AutoCloseable {
             standing = copyAnew();
         }
         if (hasDeclinedExpired && hasStoredOverdue) standing = copyAnew();
+        requireRoom();
         peer.onCopiedAll();
 
         chunks.wake();
         if (!isAwaited) return;
         Set<RecordId> gone = round.isLast ? findGone(standing) : Set.of();
         host.seat.onCopied(run.get(), round, address, standing, gone, host.network.now());
+    }
+
+    /** Seeking room costs a whole comparison, and a host may stay full for long. */
+    private boolean maySeekRoom() {
+        return soughtRoomAt.stream().allMatch(at -> Futures.hasPassed(timeouts.response(), at));
+    }
+
+    /** Until it serves, this host's policy may lack what it decides by. So an overdue record goes only if the peer has let it go too. */
+    private void requireRoom() throws IOException {
+        HostChannel.Declined refusal = noRoom;
+        if (refusal == null) return;
+        soughtRoomAt = OptionalLong.of(Platform.current().nanoTime());
+        if (host.seat.awaits(address)) {
+            Set<RecordId> gone = findGone(peer.standing().orElseThrow());
+            Today today = host.network.today();
+            var overdue = Overdue.by(today.latest(), host.policy);
+            new Upkeep(host.shelf, host.bulk).expire(today, it -> !overdue.includes(it) || gone.contains(it.id()));
+        }
+        throw refusal;
     }
 
     private Standing copyAnew() throws IOException {
@@ -249,6 +280,7 @@ final class Copier implements AutoCloseable {
                 if (differences.each().get(i)) copyRange(ranges.get(i));
             }
         }
+        requireRoom();
         copied = skimmed = requireNonNull(began);
         servedIn = beganIn;
         comparedAt = Platform.current().nanoTime();
@@ -293,7 +325,7 @@ final class Copier implements AutoCloseable {
             var wanted = new ArrayDeque<>(reads.lacking(page.lines()));
             if (skims) wanted.removeIf(line -> line.version() == 0);
             hadAll &= fetch(wanted, () -> !skims && maySkim());
-            if (!wanted.isEmpty()) continue;
+            if (!wanted.isEmpty() || (!skims && noRoom != null)) continue;
             // A listing is good only for the disk that then gave the records, so an answer from another asks for it
             // again.
             if (!peer.isSameRunAs(standing)) throw new IOException("it has restarted");
@@ -309,7 +341,7 @@ final class Copier implements AutoCloseable {
 
     /** While it waits for the other donor, which may be down for long, it copies everything. */
     private boolean maySkim() {
-        return host.seat.awaits(address) && servedIn.equals(Optional.of(host.seat.view()));
+        return noRoom != null || (host.seat.awaits(address) && servedIn.equals(Optional.of(host.seat.view())));
     }
 
     /**
@@ -343,6 +375,7 @@ final class Copier implements AutoCloseable {
 
     /** Fills the window with requests for those that have not come from elsewhere meanwhile. */
     private void ask(Deque<Listed> wanted, int perRequest, Deque<Asked> asked) throws IOException {
+        if (noRoom != null) wanted.removeIf(line -> line.version() == 0);
         while (!wanted.isEmpty() && asked.size() < WINDOW) {
             List<Listed> lines = reads.lacking(Stream.generate(wanted::remove)
                     .limit(Math.min(Math.min(perRequest, Entry.MAX_BATCH), wanted.size()))
@@ -359,7 +392,10 @@ final class Copier implements AutoCloseable {
         List<Writer.Offer> offers =
                 Futures.mapOnAllCores(records, CHECKED_PER_THREAD, bytes -> verify(bytes, doubted, today)).stream()
                         .flatMap(Optional::stream)
-                        .map(entry -> new Writer.Offer(entry, peer.admission(entry.isTombstone() ? 0 : entry.size())))
+                        .map(entry -> new Writer.Offer(
+                                entry,
+                                peer.admission(
+                                        entry.isTombstone() || entry.floor().isPresent() ? 0 : entry.size())))
                         .toList();
         // A trace may be copied before its record. If this run ends in between, the next must not take the record for
         // gone.
@@ -371,7 +407,13 @@ final class Copier implements AutoCloseable {
             hasStoredOverdue = true;
             chunks.onMoreToCopy();
         }
-        peer.checkTaken(host.writer.store(offers));
+        List<Holding> holdings = host.writer.store(offers);
+        try {
+            peer.checkTaken(holdings);
+        } catch (HostChannel.Declined e) {
+            if (!maySeekRoom()) throw e;
+            noRoom = e;
+        }
     }
 
     /** On any thread. Empty if the record is sound, but is not to be stored. */
