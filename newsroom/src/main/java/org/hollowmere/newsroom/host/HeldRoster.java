@@ -3,12 +3,14 @@ package org.hollowmere.newsroom.host;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Credential;
+import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
@@ -63,6 +65,10 @@ final class HeldRoster {
             JournalistId desk = desks.get(caller);
             return desk != null && isPresent(desk);
         }
+    }
+
+    List<Journalist> present() {
+        return roster.map(it -> it.terms().journalists()).orElse(List.of());
     }
 
     boolean isPresent(JournalistId key) {

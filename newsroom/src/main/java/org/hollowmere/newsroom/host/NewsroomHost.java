@@ -155,7 +155,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         sweepFailed = true;
         store.expire();
         sweepFailed = false;
-        swept = grounds;
+        swept = policy.unfetched().isCounted() ? grounds : null;
         hasChanged.set(true);
     }
 

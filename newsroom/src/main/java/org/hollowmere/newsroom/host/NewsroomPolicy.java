@@ -170,6 +170,12 @@ public final class NewsroomPolicy implements Policy {
         return entry.kind() == Kind.FETCHED.ordinal();
     }
 
+    /** Only the root key signs these few bytes, and a release among them is what makes room. */
+    @Override
+    public boolean mayUseReserve(Entry entry) {
+        return entry.kind() == Kind.ROSTER_ENTRY.ordinal();
+    }
+
     @Override
     public void onOpened(Holdings holdings) throws IOException {
         var entries = new ArrayList<RosterEntry>();

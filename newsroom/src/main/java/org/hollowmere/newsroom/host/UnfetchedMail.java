@@ -1,11 +1,15 @@
 package org.hollowmere.newsroom.host;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
@@ -32,7 +36,9 @@ final class UnfetchedMail {
     private TreeMap<Integer, Integer> expiries = new TreeMap<>();
 
     private TreeMap<Integer, Integer> counting = new TreeMap<>();
-    private boolean isCounted;
+
+    /** The journalists whose marks the last count may have gone by. */
+    private Optional<Set<Journalist>> countedWith = Optional.empty();
 
     UnfetchedMail(Records records, HeldRoster roster) {
         this.records = records;
@@ -57,9 +63,14 @@ final class UnfetchedMail {
 
     /** A host cannot see which files are a letter's, but they are dated at most a day after it, or as long before as a note lasts. */
     synchronized boolean mayLinkTo(Item.Header files) {
-        return !isCounted
+        return !isCounted()
                 || !expiries.subMap(files.day() - 1, true, files.day() + ResumeNote.LIFETIME_DAYS, true)
                         .isEmpty();
+    }
+
+    /** A removal makes letters unfetched again. */
+    synchronized boolean isCounted() {
+        return countedWith.filter(roster.present()::containsAll).isPresent();
     }
 
     /** Reads every letter that has no mark, and returns the earliest expiry of each day's. One thread at a time. */
@@ -67,13 +78,17 @@ final class UnfetchedMail {
         synchronized (this) {
             counting = new TreeMap<>();
         }
+        var journalists = new HashSet<Journalist>();
         for (OptionalLong at = OptionalLong.of(0); at.isPresent(); ) {
             long after = at.getAsLong();
-            at = host.read(holdings -> countSome(holdings, after));
+            at = host.read(holdings -> {
+                journalists.addAll(roster.present());
+                return countSome(holdings, after);
+            });
         }
         synchronized (this) {
             expiries = counting;
-            isCounted = true;
+            countedWith = Optional.of(journalists);
             return Map.copyOf(expiries);
         }
     }

@@ -133,6 +133,11 @@ public interface Policy extends Format {
         return 0;
     }
 
+    /** Whether a record may use most of the {@link #diskReserve}, as a tombstone may. */
+    default boolean mayUseReserve(Entry entry) {
+        return false;
+    }
+
     /** What is left free, so that records can still be erased. */
     default long diskReserve() {
         return 8 << 20;

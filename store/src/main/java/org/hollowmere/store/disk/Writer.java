@@ -216,7 +216,9 @@ public final class Writer {
         Optional<Refusal> refusal = job.offer.admission.refusal(table);
         if (refusal.isPresent()) return held.refusing(refusal.get());
         // A deletion may have to begin with the tombstone of something that is not held.
-        long room = entry.isTombstone() ? table.freeForTombstones() : table.freeDisk();
+        long room = entry.isTombstone() || shelf.policy().mayUseReserve(entry)
+                ? table.freeForTombstones()
+                : table.freeDisk();
         if (held.isAbsent()) room -= shelf.policy().leavesFree(entry);
         if (!makesRoom && entry.bytes().length > room) return held.refusing(Refusal.of(Refusal.Reason.DISK_FULL));
         table.put(entry.chargedTo(shelf.policy().accountOf(entry, table)));
