@@ -111,6 +111,10 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
         if (place != 0) database.update("UPDATE message SET place = ? WHERE id = ?", place, message.id);
     }
 
+    boolean hasLaterThan(Post post, Contact sender) throws IOException {
+        return database.number("SELECT 1 " + WRITTEN_LATER + "LIMIT 1", sender.id(), post.number()) == 1;
+    }
+
     /** The message that has overtaken it, if that has been shown. */
     Optional<Long> shownOutOfTurn(Message late) throws IOException {
         return database.first(

@@ -17,7 +17,9 @@ record Receiver(ChatFile file) {
         Contact sender = file.book.meet(message.from());
         Optional<Contact> group = file.book.withKey(post.group()).filter(Contact::isGroup);
         boolean isBlocked = sender.blocked() || group.filter(Contact::blocked).isPresent();
-        if (replyTo != null && !sender.blocked()) file.book.setCard(sender, new Card(replyTo, sender.key()));
+        // Streams have no order among them, and an older message may name hosts that its sender has left.
+        if (replyTo != null && !sender.blocked() && !file.history.hasLaterThan(post, sender))
+            file.book.setCard(sender, new Card(replyTo, sender.key()));
         for (Post.Seen seen : post.seen()) file.outbox.markReceived(seen, sender);
 
         switch (post.kind()) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
+import org.hollowmere.client.Event;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,20 @@ import org.junit.jupiter.api.io.TempDir;
 class UnusualHistoriesTest extends ThreePeople {
     UnusualHistoriesTest(@TempDir Path root) throws Exception {
         super(root);
+    }
+
+    @Test
+    void anOlderMessageThatComesLateBringsBackNoOldCard() throws Exception {
+        try (var file = ChatFile.open(ben.file(), InstantSource.system())) {
+            for (long number : new long[] {8, 7}) {
+                var post = new Post("" + number, Post.Kind.TEXT, "", number, List.of(), "Hi", 0, 1, new byte[0]);
+                new Receiver(file)
+                        .receive(
+                                new Event.Message("" + number, "x", 0, post.toBytes(), false), "card " + number, false);
+            }
+
+            assertThat(file.book.withKey("x").orElseThrow().card()).isEqualTo(new Card("card 8", "x"));
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -152,6 +153,40 @@ class RecordingsTest {
         assertThat(shell(folder, stored + "a.mp4").strip()).isEqualTo("25");
         assertThat(shell(folder, stored + "copy").strip()).isEqualTo("10");
         assertThat(Samples.difference(firstFrame("copy"), firstFrame("a.mp4"))).isLessThan(5);
+    }
+
+    @Test
+    void andOneThatWasCroppedByItsHeader() throws IOException {
+        clean(
+                FFMPEG + "-f lavfi -i testsrc=s=320x240:d=1 -pix_fmt yuv420p -bsf:v h264_metadata=crop_right=160 a.mp4",
+                "a.mp4",
+                "mp4");
+
+        String stored = "ffprobe -v error -apply_cropping 0 -read_intervals %+#1 -show_entries frame=width ";
+        assertThat(shell(folder, stored + "a.mp4")).contains("width=320");
+        assertThat(shell(folder, stored + "copy")).contains("width=160");
+    }
+
+    @Test
+    void aSecondSoundTrackIsAskedAbout() throws IOException {
+        byte[] video = made(folder, CLIP + FFMPEG + "-i clip.mp4 -map 0:v -map 0:a -map 0:a -c copy a.mkv", "a.mkv");
+
+        assertThat(screen(video).verdict()).isEqualTo(Verdict.HIDDEN_CONTENT);
+    }
+
+    @Test
+    void andSoIsTheOnlyOneIfItIsSwitchedOff() throws IOException {
+        byte[] video = made(folder, CLIP + "true", "clip.mp4");
+        video[new String(video, StandardCharsets.ISO_8859_1).lastIndexOf("tkhd") + 7] = 0;
+
+        assertThat(screen(video).verdict()).isEqualTo(Verdict.HIDDEN_CONTENT);
+    }
+
+    @Test
+    void aMatroskaFileThatIsCutShortIsHeldBack() throws IOException {
+        byte[] whole = made(folder, CLIP + FFMPEG + "-i clip.mp4 -c copy a.mkv", "a.mkv");
+
+        assertThat(screen(Arrays.copyOf(whole, whole.length * 2 / 3)).verdict()).isEqualTo(Verdict.NOT_CLEANED);
     }
 
     @Test

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 /**
  * Cleans video and sound with ffmpeg, by writing a new container that has only the picture and sound tracks. A track is
  * copied if its codec's own metadata can be left out or cannot exist, and is otherwise encoded again. Each frame of AAC and
- * AC-3 has room for free bytes. A track that was trimmed by an edit list is encoded again too, or it would keep what was cut.
+ * AC-3 has room for free bytes. A track that was trimmed by an edit list, or cropped by its header, is encoded again too, or it would keep what was cut.
  */
 final class Recordings {
     /** No playlist or reference can make it read another file, or the network. */
@@ -41,12 +41,17 @@ final class Recordings {
             Pattern.compile("(?m)^(?:format|streams\\.stream\\.(\\d+))\\.([^=]+)=\"?(.*?)\"?$");
     private static final Pattern DUMPED = Pattern.compile("\\\\n\\p{XDigit}{8}: ([\\p{XDigit} ]{39})");
     private static final Pattern DISCARDED = Pattern.compile("(?m)^(\\d+),.D");
+    private static final Pattern FRAME_SIZE = Pattern.compile("(?m)^(width|height)=(\\d{1,9})$");
+    private static final Pattern CUT_SHORT = Pattern.compile("partial file|File ended prematurely");
     private static final Pattern STRUCTURE =
             Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration");
     private static final Set<String> STILLS = Set.of("mjpeg", "png", "bmp", "gif", "tiff", "webp");
 
     /** An encoder of sound begins with a few packets that are not played. */
     private static final int MAX_PRIMING_PACKETS = 4;
+
+    /** An encoder fills a picture up to whole blocks. */
+    private static final int MAX_PADDING_PIXELS = 15;
 
     private enum Container {
         MP4("mp4", "h264|hevc|av1|vp9|alac|opus", "aac -b:a 160k"),
@@ -100,6 +105,13 @@ final class Recordings {
                             .collect(Collectors.joining()));
         }
 
+        /** Only the tracks of MP4 and QuickTime files have both an id and a count of frames. */
+        boolean isSwitchedOff() {
+            return get("disposition.default").equals("0")
+                    && get("id").startsWith("0x")
+                    && get("nb_frames").matches("\\d+");
+        }
+
         boolean hasPlainHeader() {
             return CodecHeaders.isPlain(codec(), header());
         }
@@ -125,13 +137,16 @@ final class Recordings {
             cleaning.add(Finding.of(Finding.Kind.TRACKS, "", ""));
             cleaning.note("file_recording");
         }
+        // A screen recorder may keep the microphone in a second track, and players play only one of each kind.
+        if (kept.stream().map(Track::isSound).distinct().count() < kept.size()
+                || kept.stream().anyMatch(Track::isSwitchedOff)) cleaning.ask(Hidden.TRACKS, "");
         Container container = containerFor(file.ending(), kept);
         Path copy = cleaning.scratch.newName("");
         Set<Track> copied = copiedOf(kept, container, original, cleaning.scratch);
         // Otherwise half of a video, such as one that is still being copied from a phone, would pass for a whole one.
-        if (cleaning.scratch
-                .run(command(original, kept, copied, container, copy))
-                .contains("partial file")) {
+        if (CUT_SHORT
+                .matcher(cleaning.scratch.run(command(original, kept, copied, container, copy)))
+                .find()) {
             throw new HeldBack(Verdict.NOT_CLEANED);
         }
         if (!probe(copy, cleaning.scratch, (_, _) -> {}).stream().allMatch(Track::hasPlainHeader)) {
@@ -159,11 +174,24 @@ final class Recordings {
         for (Track track : tracks) {
             boolean trimmed = unplayed.getOrDefault(track.index, 0L) > (track.isSound() ? MAX_PRIMING_PACKETS : 0);
             if (trimmed || !container.copied.matcher(track.codec()).matches()) continue;
+            if (track.isPicture() && isCropped(track, file, scratch)) continue;
             boolean mended = track.codec().equals("hevc") && !track.hasPlainHeader();
             if (mended) CodecHeaders.makeHevcPlain(file, track.header());
             if (mended || track.hasPlainHeader()) copied.add(track);
         }
         return copied;
+    }
+
+    private static boolean isCropped(Track track, Path file, Scratch scratch) throws IOException {
+        var command = new ArrayList<>(List.of("ffprobe", "-apply_cropping", "0", "-read_intervals", "%+#2"));
+        command.addAll(List.of("-select_streams", "" + track.index, "-show_entries", "frame=width,height"));
+        command.addAll(ONLY_THIS_FILE);
+        command.add(file.toString());
+        return FRAME_SIZE
+                .matcher(scratch.run(command))
+                .results()
+                .anyMatch(stored -> Integer.parseInt(stored.group(2)) - Integer.parseInt(track.get(stored.group(1)))
+                        > MAX_PADDING_PIXELS);
     }
 
     private static boolean losesAll(List<Track> all, List<Track> kept, Predicate<Track> kind) {
