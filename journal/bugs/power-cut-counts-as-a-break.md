@@ -17,6 +17,8 @@ All three disks, the clocks and every later packet are the same. The first histo
 | A witness beside the file, as a mailbox with one copy has | A machine's snapshot keeps both, and that is how rented hosts are restored |
 | The third host's word that it has all that the others had | It copies only after they confirm, so the last records would be lost in silence |
 
+**A second model, reading it at 49a336cf, agrees.** Only the sender knows of the lost tip, and may never return. Confirming on three disks would let the third vouch, but then no host could be down.
+
 The warning says "may", and the guide says that nothing is missing if no two disks were lost or put back.
 
 **What is mended.** A hostile host that answered alone could say that it had restarted. The source was then promised that the tip would be held back, and was not advised to stay away if in danger.
