@@ -2,7 +2,7 @@
 
     Findings: K39
     Status: open
-    Test: FalseDenialTest
+    Test: FalseDenialTest.norOnTheLargerSideOfOne (expected to fail)
     Found by: a model reading the documents and the journal, at bac96f4a
 
 A network is cut into equal halves, and both go on working. For ten minutes each half's floodfills are unsure. Then they take the others for dead, and deny addresses that are online on the other side. Nothing is lost: such a message fails as `not_delivered`, and could not have been delivered.
@@ -15,4 +15,9 @@ The larger side of an uneven cut is in that position from the first minute, sinc
 | A longer memory in `MinorityDetector` | It moves the limit, and does nothing for the larger side. For that long after a real loss, or after an attacker's floodfills have joined and left, each message to an absent address takes 52 s to fail |
 | Never say `not_found` | The same, always |
 
-Neither was built.
+The second was not built.
+
+**The smaller side, and both halves, are now right for a day.** A floodfill that is in a minority no longer forgets the size that its table had, as in dynamic voting. So only the side with over half of the floodfills denies anything (`norAcrossAPartitionOfOverTenMinutes`).
+That ends when the table has grown past half again, by promotion too, when the floodfill restarts, or after a day. The cost is the first row's, for that day.
+
+**What is left is the larger side.** There, an owner that is cut off with some floodfills cannot be told from one that died with them, by the argument above. A lone owner whose line is down is the same case, and `not_found` is what users expect of that.

@@ -95,16 +95,43 @@ final class FalseDenialTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/not-found-in-a-partition.md")
     void norAcrossAPartitionOfOverTenMinutes() {
+        assertNotDeniedAcrossACut(6, 780_000);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/not-found-in-a-partition.md")
+    void norOnTheLargerSideOfOne() {
+        assertNotDeniedAcrossACut(3, 150_000);
+    }
+
+    /** The owner's renewals are stale when they arrive, as those of the busiest router are on full cores. */
+    @Test
+    void norWhileRoutersAreTooLateForItsRenewals() {
+        Machine owner = network.relays.getFirst();
+        owner.host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        for (int second = 0; second < 110; second++, network.run(1_000)) {
+            for (List<Machine> machines : List.of(network.floodfills, network.relays)) {
+                for (Machine machine : machines)
+                    network.uplinkDelays.put(machine.endpoint, Math.min(100 * second, 1_200));
+            }
+            if (second > 10) network.uplinkDelays.put(owner.endpoint, 30_000);
+        }
+        network.uplinkDelays.keySet().retainAll(Set.of(owner.endpoint));
+        for (int ask = 0; ask < 5; ask++, network.run(5_000)) lookUp(reader, address, answers);
+        assertThat(answers).isNotEmpty().doesNotContain(Reason.NOT_FOUND);
+    }
+
+    private void assertNotDeniedAcrossACut(int ofEachKindWithOwner, long millis) {
         App site = network.relays.getFirst().host(keys);
         App reader = network.relays.getLast().hostUnpublished();
         var west = new HashSet<Endpoint>();
         for (List<Machine> machines : List.of(network.floodfills, network.relays)) {
-            machines.subList(0, 6).forEach(machine -> west.add(machine.endpoint));
+            machines.subList(0, ofEachKindWithOwner).forEach(machine -> west.add(machine.endpoint));
             machines.forEach(machine -> hearOnlyOwnSide(machine, west));
         }
-        network.run(780_000);
+        network.run(millis);
         for (int ask = 0; ask < 5; ask++, network.run(5_000))
             lookUp(reader, site.destination().address(), answers);
         assertThat(answers).doesNotContain(Reason.NOT_FOUND);

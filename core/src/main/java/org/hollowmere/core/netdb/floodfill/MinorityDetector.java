@@ -10,17 +10,23 @@ import org.hollowmere.core.time.Timers;
  * quorum system, with the largest recent table as the membership.
  */
 final class MinorityDetector {
-    /** After this, floodfills that are still missing are taken for dead, so that absent records are denied again. */
+    /** After this, a majority takes the floodfills that are still missing for dead. */
     private static final long MEMBERSHIP_MILLIS = 600_000;
+
+    /** A minority cannot tell, as in dynamic voting. But one that really is all that is left must deny absent records again some day. */
+    private static final long LONGEST_PARTITION_MILLIS = 86_400_000;
 
     private static final int MAX_SIZES = 1_024;
 
+    private final Timers timers;
     private final ExpiringMap<Integer, Boolean> longTermSizes;
     private final ExpiringMap<Integer, Boolean> recentSizes;
-    private boolean inMinority;
+    private int membership;
+    private long minoritySince = Timers.NEVER;
 
     /** @param recoveryMillis the time that owners need to learn of a floodfill and store their records there */
     MinorityDetector(Timers timers, long recoveryMillis) {
+        this.timers = timers;
         longTermSizes = new ExpiringMap<>(timers, MEMBERSHIP_MILLIS, MAX_SIZES);
         recentSizes = new ExpiringMap<>(timers, recoveryMillis, MAX_SIZES);
     }
@@ -29,10 +35,14 @@ final class MinorityDetector {
     void onTableSize(int subnets) {
         longTermSizes.put(subnets, true);
         recentSizes.put(subnets, true);
-        inMinority = 2 * Collections.min(recentSizes.keys()) <= Collections.max(longTermSizes.keys());
+        int largest = Collections.max(longTermSizes.keys());
+        boolean keepsMembers = wasRecentlyInMinority() && timers.now() - minoritySince < LONGEST_PARTITION_MILLIS;
+        membership = keepsMembers ? Math.max(membership, largest) : largest;
+        boolean inMinority = 2 * Collections.min(recentSizes.keys()) <= membership;
+        minoritySince = inMinority ? Math.min(minoritySince, timers.now()) : Timers.NEVER;
     }
 
     boolean wasRecentlyInMinority() {
-        return inMinority;
+        return minoritySince != Timers.NEVER;
     }
 }
