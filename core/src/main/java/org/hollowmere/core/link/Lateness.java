@@ -17,6 +17,7 @@ final class Lateness {
     /** With this, a dead neighbour is still given up in 15 s, and a build is answered in 20. */
     static final int MAX_MILLIS = 2_000;
 
+    private static final int UNEVEN_FROM_MILLIS = 1_000;
     private static final long ROUND_MILLIS = 500;
     private static final long FADES_IN_MILLIS = 8_000;
     private static final long RECENT_MILLIS = 60_000;
@@ -29,6 +30,8 @@ final class Lateness {
     private long lateAt = Long.MIN_VALUE;
     private int lastMedian;
     private int millis;
+    private int lastSpread;
+    private long unevenAt = Long.MIN_VALUE;
 
     Lateness(Timers timers) {
         this.timers = timers;
@@ -45,6 +48,11 @@ final class Lateness {
         return timers.now() < lateAt + RECENT_MILLIS;
     }
 
+    /** Whether two neighbours have lately kept being far later than another. Our own line would delay all alike. */
+    boolean wasUneven() {
+        return timers.now() < unevenAt + RECENT_MILLIS;
+    }
+
     void onAnswer(SubnetShare from, int lateMillis) {
         if (votes.size() < MAX_VOTES) votes.put(from, lateMillis);
         long lasted = timers.now() - countedAt;
@@ -58,6 +66,9 @@ final class Lateness {
         int next = (int) Math.max(lasting, millis - millis * lasted / FADES_IN_MILLIS);
         millis = next < (millis() == 0 ? BEGINS_AT_MILLIS : ENDS_AT_MILLIS) ? 0 : next;
         if (millis > 0) lateAt = timers.now();
+        int spread = sorted[sorted.length - 2] - sorted[0];
+        if (Math.min(spread, lastSpread) >= UNEVEN_FROM_MILLIS) unevenAt = timers.now();
+        lastSpread = spread;
         lastMedian = median;
         countedAt = timers.now();
         votes.clear();

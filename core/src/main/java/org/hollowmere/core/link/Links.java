@@ -257,6 +257,11 @@ public final class Links {
         return table.answeredAt();
     }
 
+    /** Whether a link has become suspected, and nobody has answered since. */
+    public boolean hasStalledSinceLastAnswer() {
+        return table.hasStalledSinceLastAnswer();
+    }
+
     /** Whether our line has worked since then, and was not down for part of that time. */
     public boolean hasLineHeldSince(long time) {
         return table.answeredAt() > time && table.resumedAt() <= time;
@@ -274,6 +279,11 @@ public final class Links {
     public long latenessMillis() {
         Lateness most = context.lateness();
         return most.wasRecent() ? Math.max(most.millis(), context.slow().worstMillis()) : 0;
+    }
+
+    /** Whether some neighbours are so much later than others that our own line cannot be the cause. */
+    public boolean isLatenessUneven() {
+        return context.lateness().wasUneven();
     }
 
     /**

@@ -23,6 +23,7 @@ final class OutageCheck {
     private final Runnable onOver;
     private final Timer recheck;
     private boolean suspected;
+    private long slowestGuardMillis;
     private long backSince = Timers.NEVER;
 
     OutageCheck(Environment env, Links links, Runnable probeGuards, Runnable onOver) {
@@ -33,7 +34,8 @@ final class OutageCheck {
         this.recheck = env.timers().timer(this::check);
     }
 
-    void onGuardLost() {
+    void onGuardLost(long roundTripMillis) {
+        slowestGuardMillis = Math.max(slowestGuardMillis, Math.min(roundTripMillis, HOLD_MILLIS));
         // Among slow neighbours a link fails so late that the line may be back by then.
         long longer = links.failureDelayMillis();
         boolean wasSilent = longer > 0 && !links.hasLineHeldSince(env.now() - HOLD_MILLIS - longer);
@@ -51,9 +53,10 @@ final class OutageCheck {
         if (isSilent()) {
             backSince = Timers.NEVER;
         } else if (backSince != Timers.NEVER
-                && links.answeredAt() >= backSince + HOLD_MILLIS + links.failureDelayMillis()) {
+                && links.answeredAt() >= backSince + holdMillis() + links.failureDelayMillis()) {
             suspected = false;
             backSince = Timers.NEVER;
+            slowestGuardMillis = 0;
             onOver.run();
             return;
         } else {
@@ -62,6 +65,11 @@ final class OutageCheck {
             links.pingLastToAnswer();
         }
         recheck.after(CHECK_EVERY_MILLIS);
+    }
+
+    /** A slow guard's answer may be too late for the dial that was under way when the line came back, and so it needs a second. */
+    private long holdMillis() {
+        return Math.max(HOLD_MILLIS, 2 * (slowestGuardMillis + CHECK_EVERY_MILLIS));
     }
 
     private boolean isSilent() {
