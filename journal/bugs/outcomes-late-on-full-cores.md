@@ -1,8 +1,8 @@
 # On machines whose cores stay full, some outcomes came after 60 s
 
     Findings: K28
-    Status: open
-    Test: RouterLoopTest, LateTurnTest, LateRouterTest
+    Status: fixed
+    Test: RouterLoopTest, LateRouterTest, LabelledStreamsTest.andSoonerOnceItsRouterIsLate
 
 This breaks promise 1's time limit. In [a run of 446 real routers](../measurements/forty-thousand-real.md) that collapsed, 32 of 87,802 messages had their outcomes late. The ten that the report lists were `unknown` timeouts,
 which came 61 to 63 s after they were accepted.
@@ -47,5 +47,25 @@ Four other runs starved their own driver too, and cannot be judged: they counted
 That is about 70 ms of CPU, and presumably a collection. No order of work helps while the thread is stopped, and the lag beforehand gave too little warning. A smaller young generation, or a margin that follows the thread's share of a core, has not been tried.
 No test shows this, since it needs real starvation.
 
-**That cure was taken back.** It showed no gain in lateness, and more messages timed out. With it, `LastingOverloadTest` [also failed](starved-routers-accept-and-time-out.md). Streams and drops again have a deadline each.
-Whoever brings it back must give `PlantedFaultsTest` a new target for its late outcome.
+**That cure was taken back.** It showed no gain in lateness, and more messages timed out. With it, `LastingOverloadTest` [also failed](starved-routers-accept-and-time-out.md). 
+
+## Where the late seconds go
+
+Thirty real routers of `starved/busy-cores` were confined to one core for 110 s, beside 130 busy loops. The driver had another core, and was at most 0.24 s late. Each router logged its lag, its latest turn and its safepoints.
+With seed 8401 at ca6302b1, two outcomes came after 63.9 s. The three longest stalls were 13.7, 12.5 and 11.8 s, in routers whose one full collection took 9.8, 8.6 and 8.0 s. Two more stalls of 11 s had no collection.
+**The lag does warn.** Within 8 s of the starvation's start nearly every router had reported over 250 ms, and most stayed above 400. The earlier cure ignored a lag under 1 s, and could not shorten what had been accepted.
+
+**The cure.** It can be shortened. A failure is `unknown` unless it is certain, and the promise is that nothing is handed over after 60 s, not after the failure: a stream's later messages have always failed with its first.
+So `OutcomeDeadline`, the one owner for streams, drops and sends that wait for room, gives up sooner by 30 times the lag beyond 150 ms, and by 17 s at most. It looks again each second from the 35th. One late report alone is a pause, and does not count.
+
+| the same run, once each | late outcomes | slowest outcome, s | slowest reply to `send`, s |
+| --- | --- | --- | --- |
+| before | 2 | 63.9 | 52.5 |
+| with this and [the breaker](starved-routers-accept-and-time-out.md) | 0 | 49.1 | 54.4 |
+
+The second run had less work, and no long collection, so it shows the margin and not its use.
+
+**Cost.** A late router fails messages that would have arrived in their last 10 s. So can whoever floods it until it is late.
+
+**What no cure reaches.** A router that was in time and then stands still for 8 s, or one that was late and does for 25, is frozen. Turns are still bounded only in their reading: bounding the rest had gained nothing.
+Opening an address, a ping and a mailbox's ack keep their fixed times. They are not outcomes of messages.

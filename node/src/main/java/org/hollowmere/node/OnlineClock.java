@@ -42,6 +42,11 @@ final class OnlineClock implements Reactor {
     }
 
     @Override
+    public long lagMillis() {
+        return loop.lagMillis();
+    }
+
+    @Override
     public Timer timer(Runnable action) {
         return timers.timer(() -> runner.accept(action));
     }

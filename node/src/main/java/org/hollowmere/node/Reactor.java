@@ -9,6 +9,11 @@ import org.hollowmere.core.time.Timer;
 public interface Reactor {
     long now();
 
+    /** How late its turns have lately kept being. */
+    default long lagMillis() {
+        return 0;
+    }
+
     Timer timer(Runnable action);
 
     Timer after(long delayMillis, Runnable action);

@@ -161,6 +161,11 @@ public final class RouterLoop implements Executor, Reactor {
         return timers.now();
     }
 
+    @Override
+    public long lagMillis() {
+        return router.clock().lagMillis();
+    }
+
     /** One of the router's deadlines, in a form that any thread can test at the last moment. */
     public Deadline deadline(long monotonic) {
         return new Deadline(monotonic, wallClock + (monotonic - now()), harness::wallClock);

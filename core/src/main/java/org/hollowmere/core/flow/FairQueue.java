@@ -18,6 +18,7 @@ public final class FairQueue<T> {
         private boolean active;
         private boolean listed;
         private long waitingSince;
+        private long listedAt;
 
         public Flow(T owner) {
             this.owner = owner;
@@ -30,6 +31,7 @@ public final class FairQueue<T> {
 
     private final Timers timers;
     private final int quantum;
+    private final long headStartMillis;
     private final Consumer<T> onRemoved;
     private final ArrayDeque<Flow<T>> newFlows = new ArrayDeque<>(2);
     private final ArrayDeque<Flow<T>> oldFlows = new ArrayDeque<>(2);
@@ -41,9 +43,22 @@ public final class FairQueue<T> {
 
     /** {@code onRemoved} is called for each idle flow that leaves the queue, so that its owner can be discarded. */
     public FairQueue(Timers timers, int quantum, Consumer<T> onRemoved) {
+        this(timers, quantum, Long.MAX_VALUE, onRemoved);
+    }
+
+    private FairQueue(Timers timers, int quantum, long headStartMillis, Consumer<T> onRemoved) {
         this.timers = timers;
         this.quantum = quantum;
+        this.headStartMillis = headStartMillis;
         this.onRemoved = onRemoved;
+    }
+
+    /**
+     * For where new flows alone can take all of the capacity, and would starve the others. A new flow then passes only those
+     * that have waited for at most {@code headStartMillis} longer than it has.
+     */
+    public static <T> FairQueue<T> withAging(Timers timers, int quantum, long headStartMillis) {
+        return new FairQueue<>(timers, quantum, headStartMillis, _ -> {});
     }
 
     /**
@@ -56,13 +71,16 @@ public final class FairQueue<T> {
         if (!active || flow.listed) return;
         flow.listed = true;
         flow.deficit = quantum;
+        flow.listedAt = timers.now();
         newFlows.add(flow);
     }
 
     /** The active flow whose turn it is. */
     public @Nullable Flow<T> next() {
         while (!newFlows.isEmpty() || !oldFlows.isEmpty()) {
-            boolean isNew = !newFlows.isEmpty();
+            boolean isNew = !newFlows.isEmpty()
+                    && (oldFlows.isEmpty()
+                            || newFlows.element().listedAt - oldFlows.element().listedAt <= headStartMillis);
             ArrayDeque<Flow<T>> list = isNew ? newFlows : oldFlows;
             Flow<T> flow = list.element();
             assert flow.listed;
@@ -70,6 +88,7 @@ public final class FairQueue<T> {
             list.remove();
             if (flow.deficit <= 0) flow.deficit += quantum;
             flow.listed = flow.active || (isNew && !oldFlows.isEmpty());
+            flow.listedAt = timers.now();
             if (flow.listed) oldFlows.add(flow);
             else onRemoved.accept(flow.owner);
         }

@@ -3,12 +3,13 @@ package org.hollowmere.core.stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.jspecify.annotations.Nullable;
 
 /** A two-way message stream with one incarnation of one destination. Each direction numbers its messages from 0. */
 public interface Stream {
     /** Every accepted message is delivered or fails within this time. */
-    long OUTCOME_WITHIN_MILLIS = 60_000;
+    long OUTCOME_WITHIN_MILLIS = OutcomeDeadline.PROMISED_MILLIS;
 
     Address peer();
 

@@ -79,6 +79,23 @@ class FairQueueTest {
     }
 
     @Test
+    void withAgingEverNewFlowsCannotStarveAnOldOne() {
+        FairQueue<Integer> aging = FairQueue.withAging(timers, 1_000, 2_000);
+        var old = new Flow<>(1_000);
+        aging.setActive(old, true);
+        aging.onSent(old, 1_000);
+        var servedAt = new ArrayList<Long>();
+        for (long now = 0; now < 10_000; timers.advance(now += 500)) {
+            aging.setActive(new Flow<>(500), true);
+            Flow<Integer> next = requireNonNull(aging.next());
+            aging.onSent(next, next.owner());
+            if (next == old) servedAt.add(now);
+            else aging.setActive(next, false);
+        }
+        assertThat(servedAt).hasSizeGreaterThan(1).startsWith(2_500L);
+    }
+
+    @Test
     void onlyAnIdleFlowIsRemoved() {
         var idle = new Flow<>(100);
         queue.setActive(idle, true);

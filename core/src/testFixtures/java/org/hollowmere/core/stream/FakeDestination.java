@@ -28,6 +28,7 @@ final class FakeDestination implements NetworkTime, Resolver {
     final Address address;
     StreamMemory memory;
     long clockError;
+    long lagMillis;
     boolean synchronised = true;
     boolean mute;
     boolean published = true;
@@ -166,6 +167,11 @@ final class FakeDestination implements NetworkTime, Resolver {
             publish();
             streams().onTunnelsChanged();
         });
+    }
+
+    @Override
+    public long lagMillis() {
+        return lagMillis;
     }
 
     @Override

@@ -7,15 +7,13 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Reactor;
 
 /** A stream under its label, with the sends that are waiting for room in its window. */
 final class LabelledStream {
-    /** The interface allows 60 s, some of which a request may have spent in the socket. */
-    private static final long LONGEST_WAIT_MILLIS = 55_000;
-
     private record Waiting(Message message, ApiReply reply, long giveUpAt) {}
 
     private final Object label;
@@ -34,7 +32,7 @@ final class LabelledStream {
         this.stream = stream;
         this.loop = loop;
         this.budget = budget;
-        timeout = loop.timer(() -> giveUp(Reason.NO_CAPACITY));
+        timeout = loop.timer(this::refuseIfOverdue);
     }
 
     Object label() {
@@ -65,7 +63,7 @@ final class LabelledStream {
 
     void send(Message message, ApiReply reply) throws Rejection {
         if (closing) throw Rejection.of(Reason.STREAM_CLOSED);
-        waiting.add(new Waiting(message, reply, loop.now() + LONGEST_WAIT_MILLIS));
+        waiting.add(new Waiting(message, reply, loop.now() + OutcomeDeadline.REFUSE_AFTER_MILLIS));
         budget.take(message.data().length);
         waitingBytes += message.data().length;
         proceed();
@@ -86,7 +84,7 @@ final class LabelledStream {
             return;
         }
         if (waiting.isEmpty()) timeout.cancel();
-        else timeout.at(waiting.element().giveUpAt);
+        else timeout.noLaterThan(OutcomeDeadline.lookAgainAt(waiting.element().giveUpAt, loop.now()));
         if (closing && waiting.isEmpty()) stream.close();
     }
 
@@ -106,6 +104,12 @@ final class LabelledStream {
         closing = true;
         timeout.cancel();
         while (!waiting.isEmpty()) take().reply.reject(Rejection.of(reason));
+    }
+
+    private void refuseIfOverdue() {
+        long giveUpAt = waiting.element().giveUpAt;
+        if (loop.now() >= giveUpAt - OutcomeDeadline.earlierMillis(loop.lagMillis())) giveUp(Reason.NO_CAPACITY);
+        else timeout.at(OutcomeDeadline.lookAgainAt(giveUpAt, loop.now()));
     }
 
     private Waiting take() {

@@ -117,6 +117,18 @@ class LabelledStreamsTest {
         assertThat(written.toString(StandardCharsets.UTF_8)).contains("\"error\":\"no_capacity\"");
     }
 
+    @Test
+    void andSoonerOnceItsRouterIsLate() throws Rejection {
+        LabelledStream stream = labelledStreams.add("s", stalledStream());
+        send(labelledStreams, 1);
+        reactor.runFor(42_000);
+        assertThat(stream.isWaiting()).isTrue();
+
+        reactor.lagMillis = 1_000;
+        reactor.runFor(1_100);
+        assertThat(stream.isWaiting()).isFalse();
+    }
+
     /** A mailbox passes nothing on once its reader has been detached, while a plain destination still does. */
     @Test
     void abortingGivesEachAcceptedMessageOneOutcome() throws Rejection, IOException {

@@ -16,6 +16,8 @@ import org.hollowmere.node.RouterLoop;
 
 /** Real sockets under a virtual clock, run by the test's own thread. Time moves only when no socket is ready. */
 public final class TestReactor implements Reactor, AutoCloseable {
+    public long lagMillis;
+
     private static final long TIMEOUT_MILLIS = 300_000;
     private static final long LONGEST_STEP_MILLIS = 5;
 
@@ -62,6 +64,11 @@ public final class TestReactor implements Reactor, AutoCloseable {
             }
         }
         throw new AssertionError("the router has no end of this connection");
+    }
+
+    @Override
+    public long lagMillis() {
+        return lagMillis;
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.lab.scenario.Conversation;
 import org.hollowmere.lab.scenario.Payloads;
@@ -85,6 +86,17 @@ final class Application {
 
     void after(long delay, Runnable chore) {
         tasks.after(delay, chore);
+    }
+
+    /** Runs when the daemon would refuse a message that has begun to wait, with so much of its usual time left. */
+    void whenOverdue(long leftMillis, Runnable refuse) {
+        long wait = OutcomeDeadline.lookAgainAt(leftMillis, 0);
+        long dueAt = clock.now() + leftMillis;
+        after(wait, () -> {
+            long left = dueAt - clock.now();
+            if (left <= OutcomeDeadline.earlierMillis(router.clock().lagMillis())) refuse.run();
+            else whenOverdue(left, refuse);
+        });
     }
 
     void loseRouter() {

@@ -12,6 +12,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.lab.scenario.Conversation;
 import org.hollowmere.lab.scenario.Conversation.Kind;
 import org.hollowmere.lab.scenario.PlannedRouter;
@@ -124,7 +125,8 @@ final class Sender {
             out.waiting.add(entry);
             out.complete = entry.isLast() || talk.isProbe();
             offer(out);
-            if (!out.waiting.isEmpty()) application.after(Stream.OUTCOME_WITHIN_MILLIS, () -> giveUp(out, entry));
+            if (!out.waiting.isEmpty())
+                application.whenOverdue(OutcomeDeadline.REFUSE_AFTER_MILLIS, () -> giveUp(out, entry));
         } catch (Refused refused) {
             reject(talk, entry, refused.reason());
         }

@@ -153,7 +153,7 @@ class PlantedFaultsTest {
                         "only after 60 s",
                         CALM,
                         ALL_UNRULY,
-                        constant("stream.send.SendBuffer#failsAt", 52_000L, 62_000L)),
+                        constant("time.OutcomeDeadline#failsAt", 52_000L, 62_000L)),
                 caught(
                         "delivery",
                         "numbered out of sequence",

@@ -10,7 +10,6 @@ import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class RebuildStormTest {
@@ -30,7 +29,6 @@ class RebuildStormTest {
     }
 
     @Test
-    @ExpectedToFail("a destination that hears nothing has no rate to refuse by: starved-routers-accept-and-time-out")
     void withAThirdOfTheCpuThatTheyNeedTheyRefuseMoreThanTheyLetTimeOut(@TempDir Path out) throws Exception {
         Plan plan = Scenarios.plan(
                 "starved/busy-cores",

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Lookup {
     private static final int AT_ONCE = 2;
     /** The delay before the next round when no request could be sent. */
-    private static final long RETRY_MILLIS = 450;
+    static final long RETRY_MILLIS = 450;
     /**
      * The table size from which lookups use cache nodes. Below it, even the most popular key costs its replicas less
      * than four times the mean load.
@@ -70,6 +70,17 @@ final class Lookup {
 
         /** Whether it may send a request in each round, whatever the windows say. */
         boolean isUrgent();
+
+        /** Whether it must leave the window for lookups to another. */
+        boolean givesWay();
+
+        /** The window for lookups had no room for its round. */
+        void onHeldBack();
+
+        void onAsked();
+
+        /** A floodfill has answered, without a record that is of use. */
+        void onMiss();
 
         /** Completes the lookup with a record already received. False if there is no usable one. */
         boolean completeWithKnownRecord();
@@ -165,7 +176,9 @@ final class Lookup {
 
     private boolean mayAsk(boolean firstOfRound) {
         if (firstOfRound && listener.isUrgent()) return true;
-        return rounds > 0 ? tunnelRpc.mayRetry() : tunnelRpc.mayLookUp();
+        if (!listener.givesWay() && tunnelRpc.mayLookUp()) return rounds == 0 || tunnelRpc.mayRetry();
+        if (firstOfRound) listener.onHeldBack();
+        return false;
     }
 
     /** Sends one request. Returns how long to wait for the reply, or 0 if nothing could be sent. */
@@ -177,6 +190,7 @@ final class Lookup {
         TunnelRpcClient.TunnelPair pair =
                 Objects.requireNonNull(tunnelRpc.choosePair(conflicts, turn, cacheNode, replica));
         asks++;
+        listener.onAsked();
         boolean direct = cacheNode.equals(replica);
         long timeout = pair.expectedMillis() + tunnelRpc.marginMillis(pair);
         if (direct) candidates.onAsked(replica, env.now() + timeout);
@@ -244,6 +258,7 @@ final class Lookup {
             forwardedDenials.add(denials);
         }
         misses++;
+        listener.onMiss();
         if (candidates.isDeniedByCacheNodes() && !candidates.isDeniedByEnough()) {
             if (listener.failWithoutReplicas()) {
                 stop();
@@ -283,7 +298,7 @@ final class Lookup {
 
     /** Asks only floodfills not yet asked, so that UNSURE replies cannot cause a tight loop. */
     private void askOthersAtOnce() {
-        while (wantsAnotherAnswer() && tunnelRpc.mayRetry()) {
+        while (wantsAnotherAnswer() && !listener.givesWay() && tunnelRpc.mayRetry()) {
             if (ask(false, false) == 0) return;
         }
     }

@@ -76,6 +76,7 @@ public final class LookupClient {
     private final ExpiringMap<LeaseSetCache.Key, Failure> negativeCache;
 
     private final Map<Query, Pending> pending = new LinkedHashMap<>();
+    private final LookupOrder order;
     private final Invitations invitations = new Invitations();
 
     public LookupClient(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, LookupObserver observer) {
@@ -83,6 +84,7 @@ public final class LookupClient {
         this.table = table;
         this.tunnelRpc = tunnelRpc;
         this.observer = observer;
+        this.order = new LookupOrder(env.timers());
         this.cache = new LeaseSetCache(env);
         this.negativeCache = new ExpiringMap<>(env.timers(), NEGATIVE_CACHE_MILLIS, 64);
     }
@@ -239,6 +241,26 @@ public final class LookupClient {
         }
 
         @Override
+        public boolean givesWay() {
+            return order.givesWay(address);
+        }
+
+        @Override
+        public void onHeldBack() {
+            tunnelRpc.onLookupWaiting(order.onHeldBack(address));
+        }
+
+        @Override
+        public void onAsked() {
+            order.onAsked(address);
+        }
+
+        @Override
+        public void onMiss() {
+            order.onMiss(address);
+        }
+
+        @Override
         public boolean isFirstContact() {
             return !isRefresh() && !negativeCache.has(query.key);
         }
@@ -276,7 +298,9 @@ public final class LookupClient {
             LeaseSet leaseSet = query.key.invitations().isEmpty() ? decrypt(record, null) : decryptAsReader(record);
             if (leaseSet == null) return null;
             LeaseSet newest = cache.put(query.key, record.freshness(), leaseSet, found.others());
-            if (newest != null) negativeCache.remove(query.key);
+            if (newest == null) return null;
+            negativeCache.remove(query.key);
+            order.onFound(address);
             return newest;
         }
 

@@ -167,6 +167,10 @@ public final class TunnelRpcClient {
         return tunnels.outbound().isEmpty() || tunnels.outbound().stream().anyMatch(TunnelRpcClient::hasRoomForLookup);
     }
 
+    void onLookupWaiting(long millis) {
+        tunnels.load().onLookupWaiting(millis);
+    }
+
     /** Charges a lookup's request to its tunnel's window, until its reply comes. */
     CongestionWindow.Flight onAsked(TunnelPair pair) {
         Tunnel.Outbound charged = hasRoomForLookup(pair.out)

@@ -34,6 +34,7 @@ import org.hollowmere.core.stream.wire.Cloves.End;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
 import org.hollowmere.core.stream.wire.Renewal;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Lane;
@@ -662,7 +663,7 @@ final class StreamConnection
         try {
             for (MessageFrame frame;
                     !ended && env.time().isSynchronised() && (frame = receiveBuffer.next()) != null; ) {
-                long left = Math.min(frame.deadline() - env.time().latest(), MessageFrame.FAIL_AFTER_MILLIS);
+                long left = Math.min(frame.deadline() - env.time().latest(), OutcomeDeadline.FAIL_AFTER_MILLIS);
                 if (left <= 0) {
                     abort(Reason.TIMEOUT);
                     return;
@@ -707,6 +708,7 @@ final class StreamConnection
 
     private long nextTimeout() {
         long nextTimeout = Math.min(givesUpAt(), race == null ? lookups.nextTimeout() : race.nextTimeout());
+        nextTimeout = env.sooner(nextTimeout, sendBuffer.lookAgainAt());
         if (awaitsSlot()) nextTimeout = env.sooner(nextTimeout, slotCheckAt);
         return Math.min(nextTimeout, streamSender == null ? Timers.NEVER : streamSender.nextTimeout());
     }

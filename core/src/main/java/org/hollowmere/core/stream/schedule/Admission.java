@@ -11,8 +11,8 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.wire.Fragment;
-import org.hollowmere.core.stream.wire.MessageFrame;
 import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.RateClass;
@@ -104,6 +104,7 @@ public final class Admission {
         }
 
         public void onAccepted(int messageBytes) {
+            breaker.onAccepted();
             if (equals(nextTransfer)) nextTransferUntil = Long.MIN_VALUE;
             if (isPage(messageBytes)) pages.add(messageBytes, timers.now());
             boolean isShort = messageBytes <= SendScheduler.QUANTUM;
@@ -165,6 +166,7 @@ public final class Admission {
             int forPeer = conversations.inTransitTo(peer);
             int beyondATurn = Math.max(0, messageBytes - SendScheduler.QUANTUM);
             if (!started && beyondATurn == 0 && starvation.hasTurn(peer, forPeer > 0)) return null;
+            if (isShutOut()) return Bottleneck.RELAYS;
             double toPeer = scheduler.bytesPerSecondTo(peer);
             if (!fits(forPeer, toPeer, AHEAD_MILLIS) || !fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)) {
                 return Bottleneck.PEER;
@@ -174,7 +176,7 @@ public final class Admission {
         }
 
         private boolean fitsOwnTunnels(int forPeer, int beyondATurn) {
-            long deadline = timers.now() + MessageFrame.HAND_OVER_WITHIN_MILLIS;
+            long deadline = timers.now() + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
             // Its turns may be far apart, whatever the rate of all.
             if (part.queued() > 0 && deadline - part.deadline() > AHEAD_MILLIS / 2) return false;
             double rate = scheduler.bytesPerSecond(Lane.CONVERSATIONS);
@@ -195,6 +197,7 @@ public final class Admission {
 
         /** A new stream is the start of a conversation, and those that are going on come first (call admission control). */
         private boolean mayStart(double bytesPerSecond) {
+            if (scheduler.areLookupsQueuing()) return false;
             if (isSilent() && timers.now() < startedAt + PAUSE_MILLIS) return false;
             if (starvation.isUnanswered(peer) && conversations.inTransitTo(peer) > 0) return false;
             int others = talking.size() - (talking.has(peer) ? 1 : 0);
@@ -202,7 +205,8 @@ public final class Admission {
         }
 
         private @Nullable Bottleneck obstacleToTransfer(int messageBytes) {
-            long deadline = timers.now() + MessageFrame.HAND_OVER_WITHIN_MILLIS;
+            if (isShutOut()) return Bottleneck.RELAYS;
+            long deadline = timers.now() + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
             double toPeer = scheduler.bytesPerSecondTo(peer);
             if (!fits(unsent, toPeer, AHEAD_MILLIS)
                     || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
@@ -227,6 +231,7 @@ public final class Admission {
     private final Timers timers;
     private final SendScheduler scheduler;
     private final StarvationGuard starvation;
+    private final OverloadBreaker breaker;
     private final Timer review;
     private final Backlog conversations = new Backlog();
     private final Backlog transfers = new Backlog();
@@ -255,6 +260,7 @@ public final class Admission {
         this.scheduler = scheduler;
         this.manyPagesAt = timers.now();
         this.starvation = new StarvationGuard(timers);
+        this.breaker = new OverloadBreaker(timers, scheduler::areRoutersOverloaded);
         this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
     }
@@ -274,6 +280,7 @@ public final class Admission {
     /** A peer has acknowledged a fragment. */
     public void onArrived(Address peer) {
         starvation.onAnswered(peer);
+        breaker.onArrived(scheduler.roundTrips().millis());
         arrivedAt = timers.now();
     }
 
@@ -284,6 +291,10 @@ public final class Admission {
     /** How many streams have a message that waits for admission. */
     public int waiting() {
         return waiting.size();
+    }
+
+    private boolean isShutOut() {
+        return !breaker.admits(conversations.inTransit() == 0 ? 0 : timers.now() - arrivedAt);
     }
 
     /** Relays carry what they have reserved, whatever they report. One tunnel's is for messages, and the other's for all else. */

@@ -17,6 +17,9 @@ final class LaneQueue {
 
     private static final long RATE_SPAN_MILLIS = 5_000;
 
+    /** A first contact passes the queue, but an accepted message needs several turns before its deadline. */
+    private static final long HEAD_START_MILLIS = 2_000;
+
     /** Bounds the work of looking for a stream that can send. */
     private static final int MAX_PASSED_OVER = 64;
 
@@ -35,7 +38,7 @@ final class LaneQueue {
 
     LaneQueue(Timers timers) {
         this.timers = timers;
-        this.peers = new FairQueue<>(timers, SendScheduler.QUANTUM);
+        this.peers = FairQueue.withAging(timers, SendScheduler.QUANTUM, HEAD_START_MILLIS);
     }
 
     void update(ReadyQueue peer) {

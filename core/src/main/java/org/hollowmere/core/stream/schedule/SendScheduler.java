@@ -193,6 +193,14 @@ public final class SendScheduler {
         return shortMessages.recentTotal(env.now());
     }
 
+    boolean areRoutersOverloaded() {
+        return env.load().areRoutersOverloaded();
+    }
+
+    boolean areLookupsQueuing() {
+        return env.load().areLookupsQueuing();
+    }
+
     boolean isCongested() {
         return env.load().isCongested();
     }

@@ -17,7 +17,7 @@ import org.hollowmere.core.stream.memory.TransferDetector;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
-import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,7 @@ public final class SendBuffer {
         Message message;
 
         final long acceptedAt;
-        final long jumpedBefore;
+        final OutcomeDeadline deadline;
         final int size;
         final int position;
 
@@ -74,12 +74,12 @@ public final class SendBuffer {
         boolean settled;
         boolean borrowed;
 
-        Entry(long seq, Message message, int position, long acceptedAt, long jumpedBefore) {
+        Entry(long seq, Message message, int position, long acceptedAt, OutcomeDeadline deadline) {
             this.position = position;
             this.seq = seq;
             this.message = message;
             this.acceptedAt = acceptedAt;
-            this.jumpedBefore = jumpedBefore;
+            this.deadline = deadline;
             this.size = MessageFrame.sizeOf(message);
         }
 
@@ -227,9 +227,7 @@ public final class SendBuffer {
 
     public long add(Message message) {
         var entry = new Entry(
-                nextSeq++, message, waiting.size() + 1, env.now(), env.time().jumpedForwardMillis());
-        // Set the deadline now if possible, since the monotonic clock stops while the machine is suspended.
-        if (env.time().isSynchronised()) frame(entry);
+                nextSeq++, message, waiting.size() + 1, env.now(), new OutcomeDeadline(env.time(), env.now()));
         if (isEmpty()) holding.keepUntil(env.now() + credit.firstMillis);
         waiting.add(entry);
         unsent.add(entry);
@@ -257,32 +255,14 @@ public final class SendBuffer {
         return isEmpty() ? env.now() : waiting.element().acceptedAt;
     }
 
-    /**
-     * When the oldest message fails. The monotonic clock does not count a suspend, but the network time does. Without
-     * that, jumps of the wall clock count, once peers have had a moment to show that they were only steps.
-     */
+    /** When the oldest message fails. */
     public long failsAt() {
-        Entry oldest = waiting.peek();
-        if (oldest == null) return Timers.NEVER;
-        NetworkTime time = env.time();
-        long countingSuspends = time.isSynchronised()
-                ? env.now()
-                        + deadline(oldest)
-                        - time.earliest()
-                        + MessageFrame.FAIL_AFTER_MILLIS
-                        - MessageFrame.HAND_OVER_WITHIN_MILLIS
-                : Math.max(env.now() + MessageFrame.FAIL_AFTER_MILLIS - greatestAge(oldest), time.suspendPresumedAt());
-        return Math.min(oldest.acceptedAt + MessageFrame.FAIL_AFTER_MILLIS, countingSuspends);
+        return isEmpty() ? Timers.NEVER : waiting.element().deadline.failsAt(env.now());
     }
 
-    /** In network time, which must be synchronised. */
-    private long deadline(Entry entry) {
-        if (entry.frame != null) return entry.frame.deadline();
-        return env.time().earliest() - greatestAge(entry) + MessageFrame.HAND_OVER_WITHIN_MILLIS;
-    }
-
-    private long greatestAge(Entry entry) {
-        return env.now() - entry.acceptedAt + env.time().jumpedForwardMillis() - entry.jumpedBefore;
+    /** When {@link #failsAt} may have moved. */
+    public long lookAgainAt() {
+        return isEmpty() ? Timers.NEVER : waiting.element().deadline.lookAgainAt(env.now());
     }
 
     /** Whether its messages have waited a while, with no fragment arriving. */
@@ -317,7 +297,7 @@ public final class SendBuffer {
 
     /** When the message of its next fragment can no longer be handed over. */
     public long nextDeadline() {
-        return (hasFragment() ? nextEntry().acceptedAt : env.now()) + MessageFrame.HAND_OVER_WITHIN_MILLIS;
+        return (hasFragment() ? nextEntry().acceptedAt : env.now()) + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
     }
 
     /** Takes the next fragments, lost ones first, as far as they fit in {@code room} bytes. */
@@ -358,7 +338,7 @@ public final class SendBuffer {
         arrivedBytes.add(length, env.now());
         bytesAcknowledged += length;
         arrivedAt = env.now();
-        if (bytes > 0) holding.earn(MessageFrame.HAND_OVER_WITHIN_MILLIS * length / bytes, credit.maxMillis);
+        if (bytes > 0) holding.earn(OutcomeDeadline.HAND_OVER_WITHIN_MILLIS * length / bytes, credit.maxMillis);
     }
 
     public long bytesAcknowledged() {
@@ -420,7 +400,7 @@ public final class SendBuffer {
 
     private MessageFrame frame(Entry entry) {
         if (entry.frame == null) {
-            entry.frame = new MessageFrame(deadline(entry), Objects.requireNonNull(entry.message));
+            entry.frame = new MessageFrame(entry.deadline.handOverBy(env.now()), Objects.requireNonNull(entry.message));
         }
         return entry.frame;
     }

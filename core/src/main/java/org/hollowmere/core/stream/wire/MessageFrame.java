@@ -1,8 +1,6 @@
 package org.hollowmere.core.stream.wire;
 
 import org.hollowmere.core.stream.Message;
-import org.hollowmere.core.stream.Stream;
-import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -12,12 +10,6 @@ import org.hollowmere.core.wire.WireWriter;
  * deadline is sent in whole seconds, so that it does not fingerprint the sender's clock.
  */
 public record MessageFrame(long deadline, Message message) {
-    /** Leaves time for the failure to reach the application, which has taken 5 s on an overloaded machine. */
-    public static final long FAIL_AFTER_MILLIS = Stream.OUTCOME_WITHIN_MILLIS - 8_000;
-
-    /** Even with the worst error in both clocks, the receiver hands over no message after the sender has failed it. */
-    public static final long HAND_OVER_WITHIN_MILLIS = FAIL_AFTER_MILLIS - 2 * NetworkTime.MAX_ERROR_MILLIS - 1_000;
-
     static final int HEADER = 5;
     public static final int MAX_SIZE = HEADER + Message.MAX_KEY + Message.MAX_DATA;
 

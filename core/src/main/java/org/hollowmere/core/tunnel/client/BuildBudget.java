@@ -57,6 +57,10 @@ final class BuildBudget {
         return shortOfCpu || areOthersShort();
     }
 
+    boolean isThisRouterShort() {
+        return shortOfCpu;
+    }
+
     /** For a pool that has lost its tunnels. */
     boolean mayRepair() {
         return !areOthersShort() || underWay.getAsLong() < UNDER_WAY_IF_LATE;

@@ -55,6 +55,9 @@ public final class CircuitManager {
     /** One for each link of a tunnel, and one more, so that an owner waits longer than its hops do. */
     private static final int LATE_ROUND_TRIPS = 4;
 
+    /** A first message's lookup and delivery cross 22 links. */
+    private static final long OVERLOADED_FROM_MILLIS = 1_000;
+
     private final Environment env;
     private final Internet internet;
     private final Links links;
@@ -233,6 +236,12 @@ public final class CircuitManager {
 
     long latenessMillis() {
         return links.latenessMillis();
+    }
+
+    /** Whether routers are too far behind to carry more. A slow line of our own is no overload: a round trip crosses it only twice. */
+    boolean areRoutersOverloaded() {
+        return links.latenessMillis() >= OVERLOADED_FROM_MILLIS
+                && (budget.isThisRouterShort() || links.isLatenessUneven());
     }
 
     private long buildsUnderWay() {

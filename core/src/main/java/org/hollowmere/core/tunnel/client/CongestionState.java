@@ -1,6 +1,7 @@
 package org.hollowmere.core.tunnel.client;
 
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.time.Timers;
@@ -18,20 +19,25 @@ public final class CongestionState {
     /** Relays die together, and this is about as long as their tunnels and leases take to be replaced. */
     private static final long FAILURE_MEMORY_MILLIS = 60_000;
 
+    private static final long STANDING_LOOKUPS_MILLIS = 3_000;
+
     private final Timers timers;
     private final LongSupplier lateness;
+    private final BooleanSupplier overloaded;
     private long queueDelay;
     private long failedAt;
+    private long lookupsQueueUntil = Long.MIN_VALUE;
     private long congestedAt = Long.MIN_VALUE;
     private long refusedAt = Long.MIN_VALUE;
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
-        this(timers, () -> 0);
+        this(timers, () -> 0, () -> false);
     }
 
     /** {@code lateness} is that of the router's links. */
-    CongestionState(Timers timers, LongSupplier lateness) {
+    public CongestionState(Timers timers, LongSupplier lateness, BooleanSupplier overloaded) {
+        this.overloaded = overloaded;
         this.lateness = lateness;
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.
@@ -45,6 +51,11 @@ public final class CongestionState {
     /** Whether to stop hedging, and to retransmit less eagerly. */
     public boolean isCongested() {
         return queueDelayMillis() > 0;
+    }
+
+    /** Whether routers are seconds behind with their packets. No window shows that, since nobody reports it. */
+    public boolean areRoutersOverloaded() {
+        return overloaded.getAsBoolean();
     }
 
     /** A tunnel was lost, or a datagram went unanswered. */
@@ -81,6 +92,16 @@ public final class CongestionState {
     /** A hop has just reported a queue. */
     public void onCongestion() {
         if (queueDelay > 0) congestedAt = timers.now();
+    }
+
+    /** A lookup has waited so long for room in its window. It says so about twice a second. */
+    public void onLookupWaiting(long millis) {
+        if (millis >= STANDING_LOOKUPS_MILLIS) lookupsQueueUntil = timers.now() + STANDING_LOOKUPS_MILLIS / 3;
+    }
+
+    /** Whether lookups have a standing queue, which a new stream would probably have to join. */
+    public boolean areLookupsQueuing() {
+        return timers.now() < lookupsQueueUntil;
     }
 
     /** A relay has refused a build. */

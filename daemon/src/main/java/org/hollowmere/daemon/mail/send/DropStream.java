@@ -14,7 +14,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.drop.DropAddress;
@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * is called stored only if all before it are, and the owner shows none whose predecessor is missing.
  */
 public final class DropStream implements Stream {
-    /** As on any stream, the rest of the 60 s is for a machine that is short of CPU. */
-    static final long GIVE_UP_MILLIS = 52_000;
-
     /** Hosts remember an ack for eight days longer than its letter, so a later successor would seem to follow a gap. */
     private static final long LONGEST_IDLE_MILLIS = Duration.ofDays(7).toMillis();
     /** The monotonic clock stops while a machine is suspended, so the network's is read too, this often. */
@@ -48,9 +45,7 @@ public final class DropStream implements Stream {
         final long first = nextSeq;
         final List<Message> messages = new ArrayList<>();
         final long acceptedAt = outbox.host.loop().now();
-        final long acceptedAtByNetwork = outbox.host.clock().now();
-        final long jumpedBefore = outbox.host.clock().jumpedForwardMillis();
-        final boolean wasTimeCertain = outbox.host.clock().isSynchronised();
+        private final OutcomeDeadline deadline = new OutcomeDeadline(outbox.host.clock(), acceptedAt);
         int size;
         /** It takes no more messages. */
         boolean isSealed;
@@ -71,14 +66,8 @@ public final class DropStream implements Stream {
         }
 
         long millisLeft() {
-            NetworkTime clock = outbox.host.clock();
             long now = outbox.host.loop().now();
-            long byNetwork = clock.now() - acceptedAtByNetwork;
-            long withJumps = now - acceptedAt + clock.jumpedForwardMillis() - jumpedBefore;
-            // Unless it was certain, the network's time may since have caught up with a suspend that had ended before.
-            long age = wasTimeCertain ? byNetwork : Math.min(byNetwork, withJumps);
-            if (!clock.isSynchronised()) age = now >= clock.suspendPresumedAt() ? withJumps : 0;
-            return GIVE_UP_MILLIS - Math.max(now - acceptedAt, age);
+            return deadline.failsAt(now) - now;
         }
     }
 
