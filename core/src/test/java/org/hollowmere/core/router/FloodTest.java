@@ -33,6 +33,7 @@ class FloodTest {
     }
 
     FloodTest() throws Malformed, Refused {
+        conversation.expectPromptReceipts();
         talk(1_000, () -> {});
         calmP99 = talk(3_000, () -> {});
     }

@@ -33,7 +33,7 @@ class SteadyReaderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/shared-reader-fails-its-streams.md")
+    @ExpectedToFail("journal/bugs/two-senders-fail-a-steady-reader.md")
     void soIsASecondStreamToTheSameReader() {
         var world = new FakeNetwork(1);
         FakeDestination alice = world.destination();

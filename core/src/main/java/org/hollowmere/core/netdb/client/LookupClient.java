@@ -273,7 +273,7 @@ public final class LookupClient {
 
         /** When a small network loses relays, a replica may become the owner's guard, and is then sent no new record. */
         private boolean mayBeLeftBehind() {
-            return table.subnetCount() <= Replication.REPLICAS && tunnelRpc.hasFailedRecently() && !isRefresh();
+            return table.subnetCount() <= Replication.REPLICAS && tunnelRpc.hasSeenFailureRecently() && !isRefresh();
         }
 
         private boolean isRefresh() {

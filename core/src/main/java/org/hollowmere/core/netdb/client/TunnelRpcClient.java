@@ -153,6 +153,10 @@ public final class TunnelRpcClient {
         return tunnels.load().queueDelayMillis() > 0 || margin.areMostLate();
     }
 
+    boolean hasSeenFailureRecently() {
+        return tunnels.load().hasSeenFailureRecently();
+    }
+
     boolean hasFailedRecently() {
         return tunnels.load().hasFailedRecently();
     }

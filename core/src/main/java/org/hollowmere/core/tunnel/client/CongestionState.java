@@ -26,6 +26,7 @@ public final class CongestionState {
     private final BooleanSupplier overloaded;
     private long queueDelay;
     private long failedAt;
+    private boolean hasEverFailed;
     private long lookupsQueueUntil = Long.MIN_VALUE;
     private long congestedAt = Long.MIN_VALUE;
     private long refusedAt = Long.MIN_VALUE;
@@ -60,6 +61,7 @@ public final class CongestionState {
 
     /** A tunnel was lost, or a datagram went unanswered. */
     public void onFailure() {
+        hasEverFailed = true;
         failedAt = timers.now();
         onOverdue();
     }
@@ -72,6 +74,11 @@ public final class CongestionState {
     /** Whether a first try is likely enough to be lost that a hedged copy is worth its bytes. */
     public boolean hasFailedRecently() {
         return timers.now() - failedAt < FAILURE_MEMORY_MILLIS;
+    }
+
+    /** The same, but a start alone does not count. */
+    public boolean hasSeenFailureRecently() {
+        return hasEverFailed && hasFailedRecently();
     }
 
     /** Takes the queue that each tunnel in use has last reported. */
