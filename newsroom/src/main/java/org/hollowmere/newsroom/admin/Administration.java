@@ -195,7 +195,7 @@ public final class Administration {
     public int replaceHost(String label, Leaving how) throws Problem {
         Seating leaving = host(label);
         for (Seating successor : file.hosts().waiting()) {
-            if (!successor.formers().contains(leaving.host())) continue;
+            if (successor.equals(leaving) || !successor.formers().contains(leaving.host())) continue;
             throw new Problem(
                     "Host %s has been given a successor, host %s, which this would replace too."
                             .formatted(label, file.label(successor)),

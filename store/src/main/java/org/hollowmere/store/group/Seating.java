@@ -56,12 +56,14 @@ public record Seating(int seat, long rank, int number, Address host, List<Addres
 
     /**
      * Whether this retires its seat's holder, but was signed in ignorance of that one: its number is no higher, or both
-     * succeed the same host. The successor of a seized host names no former, and overlooks nobody.
+     * succeed the same host. The successor of a seized host names no former, and overlooks nobody. Nor does one that names
+     * itself, as it does if it succeeds that successor before the hosts are known to have heard of it.
      */
     public boolean overlooks(Seating holder) {
         return seat == holder.seat
                 && ORDER.compare(this, holder) > 0
                 && !formers.isEmpty()
+                && !formers.contains(host)
                 && !formers.contains(holder.host)
                 && (number <= holder.number || !Collections.disjoint(formers, holder.formers));
     }

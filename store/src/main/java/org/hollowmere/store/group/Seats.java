@@ -121,18 +121,23 @@ public record Seats(View held, List<Seating> pending, int lastNumber) {
         long rank = earlier.stream()
                 .mapToLong(it -> it.rank() + 1)
                 .reduce(Math.max(1, Platform.current().wallClock()), Math::max);
+        var seed = Seed.generate(Platform.current().random());
+        Address host = seed.address(Suite.crypto());
+        boolean followsSeizure = pending.stream()
+                .anyMatch(it -> it.seat() == seat
+                        && ((it.rank() > 0 && it.formers().isEmpty())
+                                || it.formers().contains(it.host())));
         // A newcomer may not have copied from its own predecessors yet.
-        List<Address> formers = Stream.concat(
-                        earlier.stream().filter(it -> !outranked().contains(it)).map(Seating::host),
-                        earlier.stream()
-                                .filter(it ->
-                                        newcomers().contains(it) && !conflicts().contains(it))
-                                .flatMap(it -> it.formers().stream()))
+        Stream<Address> predecessors = Stream.concat(
+                earlier.stream().filter(it -> !outranked().contains(it)).map(Seating::host),
+                earlier.stream()
+                        .filter(it -> newcomers().contains(it) && !conflicts().contains(it))
+                        .flatMap(it -> it.formers().stream()));
+        List<Address> formers = Stream.concat(Stream.of(host).filter(_ -> followsSeizure), predecessors)
                 .distinct()
                 .limit(seized ? 0 : Seating.MAX_FORMERS)
                 .toList();
-        var seed = Seed.generate(Platform.current().random());
-        Seating seating = Seating.sign(root, seat, rank, lastNumber + 1, seed.address(Suite.crypto()), formers);
+        Seating seating = Seating.sign(root, seat, rank, lastNumber + 1, host, formers);
         View view = held.with(List.of(Run.awaited(seating)));
         List<Seating> signed =
                 Stream.concat(pending.stream(), Stream.of(seating)).toList();

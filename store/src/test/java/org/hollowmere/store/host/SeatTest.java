@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Against whom a host's lack of an overdue record counts. */
+/** Whom a host copies from, and against whom its lack of an overdue record counts. */
 class SeatTest {
     private final Seed root = new Seed(new byte[Seed.SIZE]);
     private final List<SeatKey> keys = SeatKey.found("test", root, 3);
@@ -49,6 +49,22 @@ class SeatTest {
         Seat seat = serving(change.key(), donors, change.seating().rank() + 1000);
 
         assertThat(seat.knowsWhatIsGoneFor(keys.getFirst().address())).isEqualTo(counts);
+    }
+
+    /** An old folder replaces it as seized, and then replaces that successor before any host has heard. */
+    @Test
+    void aSeizedHolderIsNotTakenForOverlooked() throws Exception {
+        Seats present =
+                Seats.of(all).numberedAbove(9).replace("test", root, 1, false).seats();
+        var seat = new Seat(keys.getFirst(), new ViewFile(folder.resolve("view"), present.planned()), () -> {});
+        Seats old = Seats.of(all).replace("test", root, 1, true).seats();
+        for (int times = 0; times < 2; times++)
+            old = old.replace("test", root, 1, false).seats();
+
+        seat.learn(old.planned());
+
+        assertThat(seat.view().hosts()).isEqualTo(old.planned().hosts());
+        assertThat(seat.formers()).doesNotContain(present.planned().hosts().get(1));
     }
 
     private Seat serving(SeatKey key, Standing.State donors, long now) throws IOException {
