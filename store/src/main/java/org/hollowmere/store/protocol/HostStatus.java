@@ -24,7 +24,7 @@ public record HostStatus(
         int percentFull,
         Map<Tag, Long> accounts,
         List<Warning> warnings) {
-    public static final int NEARLY_FULL_PERCENT = 80;
+    public static final int NEARLY_FULL_PERCENT = 75;
 
     private static final int MAX_ACCOUNTS = 4096;
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,6 +21,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.SampleRecords;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.Refusal;
@@ -86,6 +90,24 @@ class WriterTest {
                     .content(StandardCharsets.ISO_8859_1)
                     .doesNotContain("record 1.");
             assertThat(heard).containsExactly(0L, 1L);
+        }
+    }
+
+    @Test
+    void aHostWarnsFromThreeQuartersFull() throws Exception {
+        var policy = new SampleRecords() {
+            @Override
+            public int percentFull(Holdings holdings, long limit) {
+                return 75;
+            }
+        };
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, policy)) {
+            disk.shelf.open(true);
+            var standing = new Standing(View.empty(SampleDisk.GROUP), Standing.State.SERVING, 0, false, true, 0);
+            assertThat(disk.shelf
+                            .status(standing, EnumSet.noneOf(HostStatus.Warning.class))
+                            .warnings())
+                    .containsExactly(HostStatus.Warning.NEARLY_FULL);
         }
     }
 
