@@ -12,3 +12,6 @@
 An online backup command would prevent torn copies. It is a feature, and was not built. A mailbox with hosts needs no backup.
 
 **A second model reading it, at eb417c2d,** agrees that no fix is left. A second copy of each parcel in the same file would pass the test, at twice the room, but a torn copy lacks both. To drop what follows the gap would lose confirmed mail that is intact.
+
+**A second reader agrees that no fix is left.** The test overwrites the only copy of a message's bytes, so only a second copy could pass it, which is what hosts are.
+The loss is not silent. At ca6302b1, of 100 mailboxes with a flipped bit, a zeroed sector or a stale page, 13 lost mail, and each of those had a new `unbroken_since`.

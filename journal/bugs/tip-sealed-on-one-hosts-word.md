@@ -1,6 +1,6 @@
 # With consent, a tip is sealed on one host's word, even to a journalist who has left
 
-    Findings: K70
+    Findings: K21, K70
     Status: open
     Test: FewHostsTest.noTipIsSealedToAJournalistWhoseRemovalWasConfirmed (expected to fail); verify/harness/run newsroom --only two_hosts_one_down_one_restarted,a_source_consents_to_an_old_roster
 
@@ -25,3 +25,13 @@ That host looks the same with its own disk as with an old one, so that story and
 **A second reader [agreed](../reviews/one-harness-second-reading.md#t57-t33-and-t20)** that T57 was the wrong test, and replaced it. This is a stated risk to which the source consents, as at `179b17f6`.
 
 **A third reader [opened it again](../reviews/weakened-promises.md).** Refusing cures it under any one fault, and costs only time. So it is a choice, and consent to a warning is not a fix.
+
+**What is left to try.** The source's program gets the same bytes from a host with an old disk as from one where Ben was never removed. So it must seal to Ben in both, or to nobody in either. Refusing in both is the default, and `--send-unchecked` is a released option whose only purpose is to send then.
+
+| option | why it is no cure |
+| --- | --- |
+| Say who may have left | Nothing that the source can reach knows. The warning says that anyone on the list may have |
+| Let the source leave readers out | They would have to know of the removal from elsewhere. It is also a feature |
+| Seal each slot again to the silent hosts, which open it only for present journalists | Ben would then need the honest host. But the tip is unreadable until that host is back, and for good if it is replaced, though its source was told that it is on a disk |
+
+An invitation that is made after the removal does prevent it, since no older roster is believed. The [warning](power-cut-counts-as-a-break.md) now says what such a host could do.
