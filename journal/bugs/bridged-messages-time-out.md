@@ -31,3 +31,15 @@ On three cores both plans now keep every promise, on seeds 27011 and 31047. For 
 Those that were traced waited behind messages of 20 kB or more, in their stream's congestion control. No run without bridges was starved as much, so it is not known whether bridges have a part in it. Nor were the starved runs repeated after the day's later changes.
 
 Two causes that have nothing to do with bridges [were mended later](refusals-without-a-surge.md), and fit what was traced here: late turns narrowed every relay's line, and long messages stalled behind a shut window. The starved runs have not been repeated, so this stays open.
+
+## Starved again
+
+One run each. The harness shared the cores.
+
+| | `bridges` | `bridged-restarts` |
+| --- | --- | --- |
+| ca6302b1, seed 33001, three cores that tests also used | every row kept | every row kept |
+| seed 33003, one core, after the cure for steady readers | R13 kept. R14 broke for 4 messages | R13: 129 of 2,753. Two mailboxes with empty disks took 47 and 48 s |
+
+Those four were accepted just after all bridges had been killed, for 16 s. Other streams got through 18 to 24 s after the bridges' return. A bridge was then paused, and the four failed 9 s later.
+They had probably missed that gap in their backoff, which was not traced. No cure was tried. Only the harness shows this bug.

@@ -1,8 +1,8 @@
 # In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts
 
-    Findings: new
+    Findings: K30
     Status: open
-    Test: verify/harness/run router surge
+    Test: SurgeTest.norOnLinesOfHalfTheRate (expected to fail), verify/harness/run router surge
 
 R45 is broken: 226 of 2,241 ordinary messages failed with seed 31101, to plain destinations as well as to mailboxes. Each failure is explicit and true, and nothing confirmed is lost.
 
@@ -42,3 +42,7 @@ All 51 went to one mailbox, and each stream failed at its second message. The fi
 While round trips are doubled, up to 48 KiB of one stream now go as several short writes.
 
 The other streams were too short for that to be their cause. Their mailbox confirmed nothing for 21 s, and later for 13, while the plain address beside it nearly stopped too. Without the 29, R45 would have been kept. The bug stays open, since that stall is not cured, and one run says little.
+
+## Two more runs
+
+At ca6302b1 and f52090fb, with seeds 33001 and 33002, all 24 restarts kept promise 4. The slowest took 28.6 and 31.3 s. R45 broke in both, and [the other entry](surge-fails-ordinary-messages.md#r45-still-breaks) has the trace and what was tried.

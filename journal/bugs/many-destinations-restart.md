@@ -164,3 +164,13 @@ In each miss the restarted router had published within 4 to 11 s. The sender's l
     Findings: K88
 
 The test now begins with a 160th of a core, so that a change to the router cannot let it pass by chance. Its other draws are unchanged.
+
+## What is left is the cold start
+
+    Findings: K29
+
+At f52090fb the test's first six draws with a 25th of a core took 19.7 to 21.9 s, so all would pass. `two-cores` kept every row with seed 33002, and its slowest restart took 40.7 s.
+With seed 33001, at ca6302b1 and while tests shared one of its cores, three mailboxes took 46.6 to 48.6 s.
+
+In both runs the application socket opened after 19 to 22 s, and the first destination was ready after 28 to 35. Publishing, the lookup and the message took 6 to 10 s in the first, and up to 19 in the second.
+So most of the time is a JVM that starts on a small share of a core. The ways to shorten that which are listed above have been tried, and no new one was.

@@ -34,7 +34,10 @@ Neither was tried. Each would let the attacker delay or refuse the honest router
 | The same, and count what a closed tunnel leaves as signals | He can leave it on any honest relay's link, and have that link closed |
 | The same, and keep the reservation until they are acknowledged | As the last hop of his own tunnels he holds reservations at a relay, and none at the hops before it. No quota then keeps one address from filling every relay |
 
-**To try next.** The last of these, with what is left over also counted against a quota of the address that has not acknowledged it, so that builds toward it are refused. That lets him have the honest router's new tunnels refused, which he can do today by spending their common quota.
+**Tried:** every link may hold a burst of 41 frames, and not one. Both of `HonestCellsTest`'s cases then pass. But that is 57 kB for each link, where the plan of memory has 5.4, and links cost nothing.
+By that arithmetic strangers could fill a relay's heap, which is worse than slowing one neighbour. It was not kept.
+
+**To try next.** The last design in the table, with what is left over also counted against a quota of the address that has not acknowledged it, so that builds toward it are refused. That lets him have the honest router's new tunnels refused, which he can do today by spending their common quota.
 
 **At a floodfill** he can likewise [spend the share of an endpoint](flood-spends-endpoints-share.md) whose address he has. In the test none of its 50 stores is taken.
 

@@ -1,7 +1,8 @@
 # In a surge of newcomers, more than one ordinary message in a hundred fails
 
+    Findings: K31
     Status: open
-    Test: verify/harness/run router surge
+    Test: SurgeTest.norOnLinesOfHalfTheRate (expected to fail), verify/harness/run router surge
 
 R45 is broken on real processes. Every failure is explicit, and the five promises hold. One run each:
 
@@ -63,3 +64,27 @@ Real processes, with [those changes](../decisions/a-transfers-first-seconds.md),
 
 **Seed 74005 breaks promise 4** (R42), and no other rule was broken. It was a mailbox again, though the code had [the first cure for that](hosted-mailbox-in-a-surge.md#a-restart-with-an-empty-disk).
 The plain address on the same router had a message after 9 s. It was also the only one of the six runs in which messages failed with `mailbox_unavailable`, 55 of them. It was not traced, so the changes to transfers are not ruled out.
+
+## R45 still breaks
+
+| real processes | failed | slowest restart, s |
+| --- | --- | --- |
+| ca6302b1, seed 33001, on three cores that tests shared | **420 of 3,209** | 28.6 |
+| f52090fb, seed 33002, on three cores of its own | **56 of 2,815** | 31.3 |
+
+No other rule broke. In the second, the two streams that were traced were bursts of 30 to mailboxes. Plain addresses took 1 to 7 s in the median, and mailboxes mostly 10 to 35.
+A stream's batches go to the hosts one at a time, and each 12 kB took 12 to over 27 s, so the third missed its deadline. The ends' lines were about 90% full.
+
+The crowd had about 140 kB/s of long messages accepted in its first 20 s, half of which timed out, and few after 40 s. One of the two streams began at 75 s. So what then fills the lines is
+the upkeep of seventy more destinations, and retries for the restarted ones.
+
+**Tried:** in its first 30 s, a destination has only one long message under way. In virtual time, on lines of 900 or 1,000 kbit/s, four seeds:
+
+| | median, s | 90th percentile, s | failed |
+| --- | --- | --- | --- |
+| without | 11, 14, 12, 10 | 33, 36, 28, 26 | 0, 31, 0, 2 |
+| with | 5, 7, 7, 10 | 18, 25, 20, 26 | 0, 0, 1, 4 |
+
+It helps, but is no cure, and would slow the start of every upload in a quiet network. It was not kept. The new test's 99th percentile is 48 s with the crowd, and 8 s without.
+
+**To try next.** That rule only until a first receipt. A mailbox that sends one copy, which its host passes on.

@@ -19,4 +19,4 @@
 
 The last was not kept. That delay comes out of a batch's 45 s, and by reading a third stream would wait 20 s and fail again.
 
-**To try.** The receiver could say in its ACK that the application is still acknowledging earlier messages of other streams. A reader that is always late looks the same, so that alone would hold its senders back for good.
+**To try.** The receiver could say in its ACK that the application is still acknowledging earlier messages of other streams. A reader that is always late looks the same, so a new stream to a busy one that is 30 s late would get 232 messages through in its first minute. Sends that work today would be refused.
