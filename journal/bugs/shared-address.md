@@ -1,10 +1,10 @@
 # An attacker behind a router's own NAT can slow its link to a relay
 
-    Findings: K77, W26
+    Findings: K26, K77, W26
     Status: open
     Test: HonestCellsTest, RequestFloodTest.norThoseOfAnEndpointWhoseAddressItShares
 
-An attacker who shares an honest router's IP address, or has thousands of addresses in its /16, can slow a relay's link to that router to one frame a round trip. Beyond 32 builds at once, the relay then ignores some.
+An attacker who shares an honest router's IP address, or has thousands of addresses in its /16, can slow a relay's link to that router to one frame a round trip.
 
 **How it shows.** Found by the author of the cure for subnets, in virtual time. He asks the relay for frames and acknowledges none. A reserved burst of 40 cells for the honest router then takes 40 round trips. No cell is dropped. By reading, he can also have the link closed, if he exhausts the relay's memory for signals with links that each hold less than it does.
 
@@ -41,4 +41,5 @@ By that arithmetic strangers could fill a relay's heap, which is worse than slow
 
 **At a floodfill** he can likewise [spend the share of an endpoint](flood-spends-endpoints-share.md) whose address he has. In the test none of its 50 stores is taken.
 
-`manyBuildsAtOnceAreDeclinedThoughTheirAddressHasNoMemory` shows the ignored builds. Links acknowledge packets and not frames, so leaving a build unacknowledged would hold up the cells beside it too.
+**The ignored builds are mended.** Step 3 assumed an answer for each build. Past 32, one `DECLINE` now stands for every build on that link that has no answer yet, which takes no more memory (`manyBuildsAtOnceAreDeclinedThoughTheirAddressHasNoMemory`).
+The neighbour tells each owner, and closes any that the relay had accepted meanwhile. That is the cost. Leaving a build unacknowledged lost, since links acknowledge packets, and the cells beside it would wait too. The slow link and the closing remain.

@@ -12,6 +12,9 @@ public final class TunnelFrame {
     /** A refusal that cost no cryptography. */
     public static final int DECLINE = 3;
 
+    /** The hop id with which a {@link #DECLINE} answers every build on its link that has no answer yet. */
+    public static final long ALL_BUILDS = 0;
+
     public static final int CELL = 4;
     public static final int CREDIT = 5;
     /** A {@link Notice}. Outward and empty, it says that its sender's link toward the owner has stalled. */

@@ -101,7 +101,13 @@ public final class CircuitManager {
     /** False if the frame is not for one of our own tunnels. */
     public boolean onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
         if (length < TunnelFrame.HEADER || link.dialled() == null) return false;
-        Circuit circuit = byId.get(Bytes.i64(buffer, offset + 1));
+        long id = Bytes.i64(buffer, offset + 1);
+        if (buffer[offset] == TunnelFrame.DECLINE && id == TunnelFrame.ALL_BUILDS) {
+            for (Circuit own : all.stream().filter(each -> each.link == link && each.isBuilding()).toList())
+                own.onFrame(TunnelFrame.DECLINE, buffer, offset + TunnelFrame.HEADER, 0);
+            return false; // It is also for those that we have passed on.
+        }
+        Circuit circuit = byId.get(id);
         if (circuit == null || circuit.link != link) return false;
         circuit.onFrame(buffer[offset], buffer, offset + TunnelFrame.HEADER, length - TunnelFrame.HEADER);
         return true;

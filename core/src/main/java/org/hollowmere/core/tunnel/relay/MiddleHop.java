@@ -71,6 +71,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
                 new AdaptiveTimeout(relay.timers(), () -> LATE_ROUND_TRIPS * relay.worstDelayMillis(), this::onFarGone);
         timeout.after(ANSWER_WITHIN_MILLIS);
         awaiting = new Awaiting(answerer, accepted, timeout);
+        relay.onBuildPassedOn(this);
         // Only keepalives can show that an inbound tunnel is broken. An outbound one shows it at its next cell.
         if (terms.inbound()) far.hold();
         else far.holdQuietly();
@@ -224,6 +225,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         Awaiting build = awaiting;
         if (build == null) return false;
         awaiting = null;
+        relay.onBuildAnswered(this);
         build.timeout.cancel();
         build.answerer.answer(own, further);
         return true;

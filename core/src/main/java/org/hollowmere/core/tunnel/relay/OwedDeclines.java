@@ -17,8 +17,8 @@ final class OwedDeclines {
 
     private final Map<Link, LongArrayList> byLink = new HashMap<>();
 
-    /** Returns false if the neighbour is owed too many already. */
-    boolean add(Link near, long nearId) {
+    /** Past the limit, one answer stands for all. */
+    void add(Link near, long nearId) {
         LongArrayList owed = byLink.get(near);
         if (owed == null) {
             byLink.put(near, LongArrayList.from(nearId));
@@ -26,9 +26,9 @@ final class OwedDeclines {
         } else if (owed.size() < MAX_PER_LINK) {
             owed.add(nearId);
         } else {
-            return false;
+            owed.clear();
+            owed.add(TunnelFrame.ALL_BUILDS);
         }
-        return true;
     }
 
     /** A link that closes has room, and drops what it is given. */

@@ -48,6 +48,7 @@ public final class Relay {
     private final BuildRequestHandler buildHandler;
     private final Set<Hop> hops = new LinkedHashSet<>();
     private final Map<Link, Integer> hopsByNearLink = new HashMap<>();
+    private final Map<Link, Set<MiddleHop>> unanswered = new HashMap<>();
     private final LongObjectHashMap<Hop> byNearId = new LongObjectHashMap<>();
     private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
@@ -98,6 +99,8 @@ public final class Relay {
         } else if (type == TunnelFrame.NACK) {
             var in = new WireReader(buffer, at, rest);
             forwarder.onNack(link, id, in.oneOf(Nack.values()), in.u16());
+        } else if (type == TunnelFrame.DECLINE && id == TunnelFrame.ALL_BUILDS) {
+            for (MiddleHop hop : List.copyOf(unanswered.getOrDefault(link, Set.of()))) hop.onFarFrame(type, buffer, at, rest);
         } else if (link.dialled() != null) {
             // Tunnels are built outward, so a link that we dialled is the far link of its hops.
             MiddleHop hop = byFarId.get(id);
@@ -108,6 +111,14 @@ public final class Relay {
             Hop hop = byNearId.get(id);
             if (hop != null && hop.terms.near() == link) hop.onNearFrame(type, buffer, at, rest);
         }
+    }
+
+    void onBuildPassedOn(MiddleHop hop) {
+        unanswered.computeIfAbsent(hop.far, _ -> new LinkedHashSet<>()).add(hop);
+    }
+
+    void onBuildAnswered(MiddleHop hop) {
+        unanswered.computeIfPresent(hop.far, (_, waiting) -> waiting.remove(hop) && waiting.isEmpty() ? null : waiting);
     }
 
     public void onClosed(Link link, boolean failed) {

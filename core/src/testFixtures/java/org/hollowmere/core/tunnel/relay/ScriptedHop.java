@@ -19,6 +19,8 @@ final class ScriptedHop extends Intruder {
     /** The type of each frame. */
     final List<Integer> received = new ArrayList<>();
 
+    boolean answers = true;
+
     private @Nullable Link near;
     private long hopId;
 
@@ -35,12 +37,16 @@ final class ScriptedHop extends Intruder {
         requireNonNull(near).send(TunnelFrame.start(type, hopId).bytes(body).toBytes());
     }
 
+    void declineAll() {
+        requireNonNull(near).send(TunnelFrame.bare(TunnelFrame.DECLINE, TunnelFrame.ALL_BUILDS));
+    }
+
     @Override
     protected void onFrame(Link link, int type, WireReader body) throws Malformed {
         received.add(type);
         if (type != TunnelFrame.BUILD) return;
         near = link;
         hopId = body.i64();
-        send(TunnelFrame.ANSWER, new byte[BuildReply.SIZE]);
+        if (answers) send(TunnelFrame.ANSWER, new byte[BuildReply.SIZE]);
     }
 }
