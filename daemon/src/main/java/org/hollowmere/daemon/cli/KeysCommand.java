@@ -92,8 +92,10 @@ final class KeysCommand {
         } catch (IOException e) {
             throw Problem.cannot("read " + file, e, "Name a file that `hollowmere keys export` wrote.");
         }
-        if (data.directory().readers(name).read().isPresent()) tellRouter(name, data.directory());
+        Optional<ReaderList> list = data.directory().readers(name).read();
+        if (list.isPresent()) tellRouter(name, data.directory());
         show(name, data.directory(), output);
+        list.map(ReaderList::names).ifPresent(names -> output.progress("Its readers are now: " + (names.isEmpty() ? "none" : String.join(", ", names)) + "."));
     }
 
     @Command(

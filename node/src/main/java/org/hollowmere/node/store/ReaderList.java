@@ -1,5 +1,6 @@
 package org.hollowmere.node.store;
 
+import java.util.stream.Collectors;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,10 +17,10 @@ import org.hollowmere.core.wire.WireWriter;
 
 /**
  * A private site's invitations. Revoked ones are remembered, as in a two-phase set, so lists can be merged in any order and an
- * old one never lets a reader back in. Another machine may have invited the same name, so each name's revocations are also
- * counted, as in a causal-length set: an invitation ends if its list has missed one of them.
+ * old one never lets a reader back in. Another machine may have invited the same name, so each revocation also leaves a
+ * mark of the name: an invitation ends if its list has missed one of them.
  *
- * @param revoked the first eight bytes of their secrets, and a mark for each revocation of a name
+ * @param revoked the first eight bytes of their secrets, and a mark for each
  */
 public record ReaderList(List<Readers.Invited> invited, List<Long> revoked) {
     public static final ReaderList EMPTY = new ReaderList(List.of(), List.of());
@@ -68,8 +69,12 @@ public record ReaderList(List<Readers.Invited> invited, List<Long> revoked) {
 
     ReaderList without(String name) {
         var more = new ArrayList<>(revoked);
-        more.add(mark(name, revocationsOf(name, Set.copyOf(revoked))));
-        named(name).forEach(reader -> more.add(reader.secret().revealPrefix()));
+        for (Readers.Invited reader : named(name)) {
+            long prefix = reader.secret().revealPrefix();
+            more.add(prefix);
+            // Machines that revoke the same invitation make the same mark, so a new one for that name passes both.
+            more.add((long) tagOf(name) << Integer.SIZE | prefix >>> Integer.SIZE);
+        }
         return merge(new ReaderList(List.of(), more));
     }
 
@@ -91,19 +96,16 @@ public record ReaderList(List<Readers.Invited> invited, List<Long> revoked) {
 
     private List<Readers.Invited> survivorsOf(Set<Long> allRevoked) {
         Set<Long> known = Set.copyOf(revoked);
+        Set<Integer> missed = allRevoked.stream()
+                .filter(entry -> !known.contains(entry))
+                .map(entry -> (int) (entry >> Integer.SIZE))
+                .collect(Collectors.toSet());
         return invited.stream()
-                .filter(reader -> !allRevoked.contains(reader.secret().revealPrefix())
-                        && !allRevoked.contains(mark(reader.name(), revocationsOf(reader.name(), known))))
+                .filter(reader -> !allRevoked.contains(reader.secret().revealPrefix()) && !missed.contains(tagOf(reader.name())))
                 .toList();
     }
 
-    private static int revocationsOf(String name, Set<Long> revoked) {
-        int count = 0;
-        while (revoked.contains(mark(name, count))) count++;
-        return count;
-    }
-
-    private static long mark(String name, int earlierRevocations) {
-        return Bytes.i64(new SodiumCrypto().hmac(new byte[Seed.SIZE], Bytes.ascii(earlierRevocations + " " + name)), 0);
+    private static int tagOf(String name) {
+        return Bytes.i32(new SodiumCrypto().hmac(new byte[Seed.SIZE], Bytes.ascii(name)), 0);
     }
 }

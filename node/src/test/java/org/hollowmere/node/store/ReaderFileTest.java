@@ -105,6 +105,37 @@ class ReaderFileTest {
         assertThat(readersAt(east)).containsExactly("ben", "ada");
     }
 
+    @Test
+    void alsoIfThisMachineHasRenewedIt() throws Exception {
+        file.invite("ben", false, crypto);
+        west.importKeys("site", east.exportKeys("site"));
+        file.invite("ada", false, crypto);
+        west.readers("site").invite("ada", false, crypto);
+        west.readers("site").revoke("ada");
+        west.readers("site").invite("ada", false, crypto);
+        byte[] westsOwn = west.exportKeys("site");
+
+        file.revoke("ada");
+        west.importKeys("site", east.exportKeys("site"));
+        east.importKeys("site", westsOwn);
+
+        assertThat(readersAt(west)).containsExactly("ben");
+        assertThat(readersAt(east)).containsExactly("ben");
+    }
+
+    @Test
+    void anInvitationThatWasRevokedOnEachMachineCanBeRenewedOnOne() throws Exception {
+        file.invite("ada", false, crypto);
+        west.importKeys("site", east.exportKeys("site"));
+        file.revoke("ada");
+        file.invite("ada", false, crypto);
+        west.readers("site").revoke("ada");
+
+        west.importKeys("site", east.exportKeys("site"));
+
+        assertThat(readersAt(west)).containsExactly("ada");
+    }
+
     /** The router finds a site by its keys, so it would apply the list of whichever name was used last. */
     @Test
     void norWhenItIsImportedUnderAnotherName() throws Exception {
