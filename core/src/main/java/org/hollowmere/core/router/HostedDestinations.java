@@ -62,7 +62,10 @@ final class HostedDestinations {
                 });
         var destination = new HostedDestination(
                 host, keys, address, publish, setup.instruments().destination(address), listener);
-        if (publish && setup.config().profile() instanceof RouterProfile.Unlisted) destination.hideIncomingTransfers();
+        if (publish && setup.config().profile() instanceof RouterProfile.Unlisted) {
+            destination.hideIncomingTransfers();
+            destination.pools().getFirst().keepMiddleHops();
+        }
         destinations.put(address, destination);
         shareOutSpares();
         return destination;

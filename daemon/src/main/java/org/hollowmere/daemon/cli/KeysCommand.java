@@ -95,7 +95,9 @@ final class KeysCommand {
         Optional<ReaderList> list = data.directory().readers(name).read();
         if (list.isPresent()) tellRouter(name, data.directory());
         show(name, data.directory(), output);
-        list.map(ReaderList::names).ifPresent(names -> output.progress("Its readers are now: " + (names.isEmpty() ? "none" : String.join(", ", names)) + "."));
+        list.map(ReaderList::names)
+                .ifPresent(names -> output.progress(
+                        "Its readers are now: " + (names.isEmpty() ? "none" : String.join(", ", names)) + "."));
     }
 
     @Command(

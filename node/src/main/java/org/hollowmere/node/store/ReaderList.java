@@ -1,12 +1,12 @@
 package org.hollowmere.node.store;
 
-import java.util.stream.Collectors;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.Readers;
@@ -101,7 +101,8 @@ public record ReaderList(List<Readers.Invited> invited, List<Long> revoked) {
                 .map(entry -> (int) (entry >> Integer.SIZE))
                 .collect(Collectors.toSet());
         return invited.stream()
-                .filter(reader -> !allRevoked.contains(reader.secret().revealPrefix()) && !missed.contains(tagOf(reader.name())))
+                .filter(reader ->
+                        !allRevoked.contains(reader.secret().revealPrefix()) && !missed.contains(tagOf(reader.name())))
                 .toList();
     }
 

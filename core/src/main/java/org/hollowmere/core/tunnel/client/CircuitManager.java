@@ -22,6 +22,7 @@ import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.tunnel.cell.TunnelLifetime;
 import org.hollowmere.core.tunnel.path.Guard;
 import org.hollowmere.core.tunnel.path.GuardSet;
+import org.hollowmere.core.tunnel.path.LastingMiddles;
 import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.PathSelector;
 import org.hollowmere.core.tunnel.path.RelayList;
@@ -103,8 +104,9 @@ public final class CircuitManager {
         if (length < TunnelFrame.HEADER || link.dialled() == null) return false;
         long id = Bytes.i64(buffer, offset + 1);
         if (buffer[offset] == TunnelFrame.DECLINE && id == TunnelFrame.ALL_BUILDS) {
-            for (Circuit own : all.stream().filter(each -> each.link == link && each.isBuilding()).toList())
-                own.onFrame(TunnelFrame.DECLINE, buffer, offset + TunnelFrame.HEADER, 0);
+            for (Circuit own : all.stream()
+                    .filter(each -> each.link == link && each.isBuilding())
+                    .toList()) own.onFrame(TunnelFrame.DECLINE, buffer, offset + TunnelFrame.HEADER, 0);
             return false; // It is also for those that we have passed on.
         }
         Circuit circuit = byId.get(id);
@@ -190,6 +192,7 @@ public final class CircuitManager {
                 false,
                 RateClass.CHAT,
                 List.of(),
+                null,
                 (_, _) -> 1,
                 (circuit, _) -> env.timers().after(TunnelLifetime.HOP_MILLIS, circuit::close));
     }
@@ -281,9 +284,11 @@ public final class CircuitManager {
             boolean inbound,
             RateClass rateClass,
             List<RelayList.Entry> own,
+            @Nullable LastingMiddles middles,
             PathSelector.Preference preference,
             Circuit.Builder builder) {
-        List<Contact> hops = env.time().isSynchronised() ? selector.pathFrom(guard, rateClass, own, preference) : null;
+        List<Contact> hops =
+                env.time().isSynchronised() ? selector.pathFrom(guard, rateClass, own, middles, preference) : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, builder);

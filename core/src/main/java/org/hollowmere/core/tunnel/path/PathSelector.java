@@ -45,6 +45,8 @@ public final class PathSelector {
 
     @FunctionalInterface
     public interface Preference {
+        double LAST_RESORT = 1e-6;
+
         double weight(Contact relay, Role role);
     }
 
@@ -96,8 +98,21 @@ public final class PathSelector {
      */
     public @Nullable List<Contact> pathFrom(
             Guard guard, RateClass rateClass, List<RelayList.Entry> own, Preference preference) {
-        List<RelayList.Entry> from = roles.areFilledBy(own) ? own : relays.candidates();
+        return pathFrom(guard, rateClass, own, null, preference);
+    }
+
+    /** The same, with a middle hop from {@code lasting} if one suits. Only the destination's own relays join those. */
+    public @Nullable List<Contact> pathFrom(
+            Guard guard,
+            RateClass rateClass,
+            List<RelayList.Entry> own,
+            @Nullable LastingMiddles lasting,
+            Preference preference) {
+        boolean hasOwn = roles.areFilledBy(own);
+        List<RelayList.Entry> from = hasOwn ? own : relays.candidates();
         var path = new ArrayList<>(List.of(guard.contact()));
+        RelayList.Entry kept = lasting == null ? null : drawAgain(lasting, rateClass, path, preference);
+        if (kept != null) path.add(kept.contact());
         while (path.size() < Onion.HOPS) {
             Role role = Role.values()[path.size()];
             boolean wider = role == Role.MIDDLE && mayWidenMiddle(guard);
@@ -109,9 +124,20 @@ public final class PathSelector {
                     wider,
                     preference);
             if (next == null) return null;
+            if (role == Role.MIDDLE && lasting != null && hasOwn) lasting.onDrawn(next);
             path.add(next.contact());
         }
+        if (lasting != null && kept != null) lasting.onReused(kept.contact());
         return path;
+    }
+
+    /** Not one that is banned, or that the destination would take only as a last resort. */
+    private RelayList.@Nullable Entry drawAgain(
+            LastingMiddles lasting, RateClass rateClass, List<Contact> apartFrom, Preference preference) {
+        return draw(lasting.candidates(), rateClass, apartFrom, Role.MIDDLE, false, (relay, role) -> {
+            double weight = preference.weight(relay, role);
+            return weight <= Preference.LAST_RESORT || reputation.isBanned(relay.id()) ? 0 : weight;
+        });
     }
 
     /** Not while paths fail, or relays that overstate their lines could make honest guards seem as bad as a hostile one. */

@@ -100,7 +100,8 @@ public final class Relay {
             var in = new WireReader(buffer, at, rest);
             forwarder.onNack(link, id, in.oneOf(Nack.values()), in.u16());
         } else if (type == TunnelFrame.DECLINE && id == TunnelFrame.ALL_BUILDS) {
-            for (MiddleHop hop : List.copyOf(unanswered.getOrDefault(link, Set.of()))) hop.onFarFrame(type, buffer, at, rest);
+            for (MiddleHop hop : List.copyOf(unanswered.getOrDefault(link, Set.of())))
+                hop.onFarFrame(type, buffer, at, rest);
         } else if (link.dialled() != null) {
             // Tunnels are built outward, so a link that we dialled is the far link of its hops.
             MiddleHop hop = byFarId.get(id);

@@ -97,7 +97,8 @@ class DeadChoiceTest implements Tunnels.Listener {
             List<RelayList.Entry> invalid = Stream.generate(() -> new RelayList.Entry(undialable(), 8_000))
                     .limit(21)
                     .toList();
-            circuits.build(guard, false, RateClass.CHAT, invalid, (_, _) -> 1, (_, result) -> results.add(result));
+            circuits.build(
+                    guard, false, RateClass.CHAT, invalid, null, (_, _) -> 1, (_, result) -> results.add(result));
         }
         assertThat(results).hasSize(5).doesNotContain(TunnelObserver.BuildResult.BUILT);
         assertThat(circuits.guards().chooseAmong(guard.contact()::equals)).isSameAs(guard);
