@@ -46,3 +46,5 @@ Two thirds, and not half, because promise 4 counts all routers, and the dead hal
 **The bound, read again.** A second reader agrees with the arithmetic, but not that no fix is possible. It holds only if each packet that keeps the NAT open also reaches the holder, and nothing forces that.
 A packet with a small time to live opens a NAT and dies on the way, as in hole punching. A holder that offered its backup blindly would then see no ordinary restart, behind NAT or not.
 That needs the exchange above, the number of hops to the outermost NAT, a NAT that keeps its port, and a socket option that Java lacks. It was not built. That the four guards see a restart stays inherent.
+
+**Tried: no holders but the guards.** `inASmallNetworkOnlyItsGuardsSeeItRestart` then passes. So does the one draw of `itComesBackInTimeWithAnEmptyDiskWhenItsCardsAndHalfOfAllRoutersAreDead`, so that test would not guard against this change. It was not kept: by step 3 above, promise 4 would fail in one such case of 16 to 68, and the promises come first.

@@ -9,7 +9,7 @@ Every invitation has the secret that locates the site's record, so a revoked rea
 
 **Why one record cannot do.** A remaining reader may have been away since before the revocation. It must find a record from its invitation alone. Any other reader may be the revoked one, so that record's place must be known to no other reader. That takes a record for each reader.
 
-These were worked through on paper, and none was built.
+These were worked through on paper.
 
 | design | why not |
 | --- | --- |
@@ -18,3 +18,13 @@ These were worked through on paper, and none was built.
 | The same, with a small pointer for each reader, renewed hourly | It would work. It needs a new kind of record that floodfills keep for hours, through their turnover, and slots that agree on the secret without talking |
 
 The last is the one to build.
+
+**Tried: a lease record for each reader.** A prototype ran one `Publisher` for each, under that reader's secret. Simulated among 24 routers on fast lines, one run each:
+
+| readers | sent until all can find it | that takes | sent afterwards |
+| --- | --- | --- | --- |
+| 64, in one record as now | 57 kB | 1.0 s | 0.3 kB/s |
+| 8, each in their own | 202 kB | 1.2 s | 0.9 kB/s |
+| 64, each in their own | 1,844 kB | 5.8 s | 7.5 kB/s |
+
+With 64 a restart would miss promise 4 on any line under 330 kbit/s, and a guard could count the readers. With eight it would do. But every invitation that has been given out has the common secret, so that record must stay while any of them is valid, and the list does not say which those are. It was not kept.

@@ -10,5 +10,5 @@ A watch needs only a box and its credential, which anyone can make up. With 65,5
 **Fix.** Watches are counted by account: one for each tenant's registered drops, and one for all other boxes. A full host ends the oldest watch of the largest account. Refusing unregistered boxes lost: one tenant could still take all.
 The test covers the table, and not a flood at a real host. **Cost:** one more read for each watch that is held.
 
-**Related.** A revoked token [already writes](../../docs/protocol/mail.md) only what its erased mail pays for. Two limits stay, and no cure was tried. All callers but a group's hosts share 2 MiB for responses, of which the stream that has held most for longest is ended.
+**Related.** A revoked token [already writes](../../docs/protocol/mail.md) only what its erased mail pays for. [Two limits stay](strangers-fill-a-drop.md). All callers but a group's hosts share 2 MiB for responses, of which the stream that has held most for longest is ended.
 And a drop is open to strangers by design, so those who pay can fill the strangers' quarter of it.

@@ -9,4 +9,6 @@
 
 **Why it matters.** [Each new middle hop learns a guard](flood-draws-middle-hops.md). In the first 40 s the address drew 10 paths, where the older design drew 12. But tunnels expire, so by arithmetic a lasting upload draws half as many again as four tunnels would.
 
-**Not tried.** Carrying transfers on the published tunnels [showed them in the leases](leases-show-a-transfer.md). Giving a hidden address no wide tunnels would cure both, and make every upload to it slow.
+**Tried.** Carrying transfers on the published tunnels [showed them in the leases](leases-show-a-transfer.md). With no wide tunnels for a hidden address the test passes, but 16 MiB took 17.9 s to arrive in place of 7.3 (simulated, one run), and `FastTransferTest` fails. It was not kept.
+
+**Reduced since.** The two further tunnels also [use the address's lasting middle hops](../decisions/lasting-middle-hops.md), if any is wide enough. So they cost a few draws in twelve hours, and not two in ten minutes.
