@@ -7,7 +7,7 @@
 
 **Cause.** Nothing looked at the words that these cite, and a chart was taken to show all its data.
 
-**Fix.** A filter's criteria are dropped, and its rows stay hidden. `UnshownWords` asks about words in a rule, a pivot table, a named formula or a link to a heading that the text nowhere has. In a cell's formula only two capitalised words count.
+**Fix.** `UnshownWords` asks about words in a filter, a rule, a pivot table, a named formula or a link to a heading that the text nowhere has. In a cell's formula only two capitalised words count.
 `ChartData` asks about a pie's further series, columns that are not plotted, filtered series, and names with no legend to show them.
 
-**Cost.** The copy's filters must be set again. A rule for a word that no cell has just now, such as "Overdue", gets a question.
+**Cost.** A rule for a word that no cell has just now, such as "Overdue", gets a question.

@@ -109,8 +109,16 @@ class BridgeIT {
                 Run bridge = Run.start("bridge", "--testnet", "--data", site, "--listen", listen)) {
             bridge.awaitLine("Listening");
             String path = block.split(" ", -1)[2];
-            try (Run prober =
-                    Run.program("curl", "-sk", "--interface", "127.0.0.2", "https://127.0.0.1:" + https + path)) {
+            try (Run prober = Run.program(
+                    "curl",
+                    "-sk",
+                    "--interface",
+                    "127.0.0.2",
+                    "-H",
+                    "Upgrade: websocket",
+                    "-b",
+                    "session=a",
+                    "https://127.0.0.1:" + https + path)) {
                 assertThat(prober.finish().succeeded()).isEqualTo("This site has no such page");
             }
             try (Run router = Run.start(

@@ -46,6 +46,19 @@ class FewRelaysTest {
         return sender.failureReasons;
     }
 
+    @Test
+    @ExpectedToFail("journal/bugs/middle-hop-as-recipient.md")
+    void aTunnelStillKeepsItsDatagramsFromItsMiddleHop() {
+        App app = network.floodfills.getFirst().host();
+        killAllBut(5);
+        network.run(120_000);
+        var tunnel = app.tunnels().outbound().getFirst();
+
+        assertThat(network.floodfills)
+                .filteredOn(relay -> tunnel.hasInnerHop(relay.contact()))
+                .hasSize(2);
+    }
+
     /** A tunnel has three hops, and none may be its owner, which knows both ends. */
     @Test
     void aRelayThatHasOnlyTwoOthersIsNotReadyAndSaysWhy() {

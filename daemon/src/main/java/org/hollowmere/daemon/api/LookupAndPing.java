@@ -74,6 +74,7 @@ final class LookupAndPing implements Destination.Listener {
     }
 
     void close() {
+        pings.close();
         timeout.cancel();
         if (throwaway != null) throwaway.close();
     }

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.api;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -38,6 +39,7 @@ final class Pings {
             stream.send(StreamKind.PING.message(new byte[0]));
             stream.close();
         } catch (Refused e) {
+            reject(stream, e.reason());
             stream.abort(e.reason());
         }
     }
@@ -52,6 +54,17 @@ final class Pings {
     }
 
     void onFailed(Stream stream, Reason reason) {
+        // The far router has closed it, as it does while its server is down. That is an answer too.
+        if (reason == Reason.STREAM_CLOSED) onDelivered(stream);
+        else reject(stream, reason);
+    }
+
+    /** Before their destination is closed. */
+    void close() {
+        for (Stream stream : List.copyOf(byStream.keySet())) reject(stream, Reason.STREAM_CLOSED);
+    }
+
+    private void reject(Stream stream, Reason reason) {
         Ping ping = remove(stream);
         if (ping != null) ping.reply.reject(Rejection.of(reason));
     }

@@ -37,7 +37,7 @@ import picocli.CommandLine.ScopeType;
 final class BridgeCommand implements Callable<Integer> {
     private static final String DEFAULT_LISTEN = "127.0.0.1:7490";
 
-    /** All that the bridge refuses, and all that fails, goes on to a path that the site lacks, and gets the site's answer. nginx asks itself for that, so that its log has its own address and not the user's. */
+    /** All that the bridge refuses, and all that fails, goes on to a path that the site lacks, and gets the site's answer. For what may be a user's try, nginx asks itself for that, with nothing of the request, so that its log has its own address and not the user's. */
     private static final String NGINX = """
             location = SECRET_PATH {
                 proxy_pass http://BRIDGE_ADDRESS;
@@ -54,12 +54,16 @@ final class BridgeCommand implements Callable<Integer> {
                 error_log /dev/null emerg;
             }
             location @no_such_page {
+                set $like_a_user "$request_method $http_upgrade $cookie_session";
+                if ($like_a_user !~* "^GET websocket .") { rewrite ^ SECRET_PATH- last; }
                 set $own_address $server_addr;
                 if ($server_addr ~ :) { set $own_address [$server_addr]; }
-                proxy_pass $scheme://$own_address:${server_port}SECRET_PATH-$is_args$args;
+                proxy_pass $scheme://$own_address:${server_port}SECRET_PATH-;
                 proxy_http_version 1.1;
-                proxy_set_header Host $http_host;
-                proxy_set_header Cookie "";
+                proxy_set_header Host $host;
+                proxy_pass_request_headers off;
+                proxy_pass_request_body off;
+                proxy_set_header Content-Length "";
                 proxy_ssl_server_name on;
                 proxy_ssl_name $host;
                 proxy_ssl_protocols TLSv1.2 TLSv1.3;

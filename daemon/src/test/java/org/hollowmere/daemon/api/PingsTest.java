@@ -2,6 +2,10 @@ package org.hollowmere.daemon.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
@@ -39,6 +43,17 @@ class PingsTest implements Stream {
         reactor.runFor(60_000);
         assertThat(replies).isOne();
         assertThat(aborted).isFalse();
+    }
+
+    @Test
+    void aRouterThatClosesTheStreamHasAnswered() throws IOException {
+        var output = new OutputQueue(new Budget(1 << 20), () -> {});
+        pings.start(this, new ApiReply(1, output, () -> null), 0);
+        pings.onFailed(this, Reason.STREAM_CLOSED);
+
+        var lines = new ByteArrayOutputStream();
+        var _ = output.flush(Channels.newChannel(lines), ByteBuffer.allocate(1 << 16));
+        assertThat(lines.toByteArray()).asString().contains("wait_ms");
     }
 
     @Test

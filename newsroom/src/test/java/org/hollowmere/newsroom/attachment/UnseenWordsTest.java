@@ -26,6 +26,13 @@ class UnseenWordsTest {
 
     static List<Named<byte[]>> askedAbout() throws IOException {
         return List.of(
+                named("a filter", odt("<table:filter><table:filter-condition table:value='Novak'/></table:filter>")),
+                named(
+                        "a filter in Excel",
+                        sheet(
+                                CELL
+                                        + "<autoFilter><filterColumn><customFilter val='Novak'/></filterColumn></autoFilter>",
+                                "")),
                 named("a black pen", docx(highlighted("0D0D0D", "black"))),
                 named("a red pen", docx(highlighted("800000", "darkRed"))),
                 named(
@@ -72,13 +79,6 @@ class UnseenWordsTest {
 
     static List<Named<byte[]>> sentWithoutTheName() throws IOException {
         return List.of(
-                named("a filter", odt("<table:filter><table:filter-condition table:value='Novak'/></table:filter>")),
-                named(
-                        "a filter in Excel",
-                        sheet(
-                                CELL
-                                        + "<autoFilter><filterColumn><customFilter val='Novak'/></filterColumn></autoFilter>",
-                                "")),
                 named("an unchosen entry", odt("<list-item xmlns='urn:office:xmlns:loext:1.0' value='Novak'/>")),
                 named("a field's default", docx("<w:textInput><w:default w:val='Novak'/></w:textInput>")),
                 named(
@@ -106,6 +106,7 @@ class UnseenWordsTest {
             strings = {
                 "<table><tr><td bgcolor=#000000>Novak</table>",
                 "<body text=white>Novak",
+                "<style>/* one; two */ B.x:not(i) {display:none}</style><b class=x>Novak",
                 "<b style='color:#0d0d0d;background:black'>Novak",
                 "<b style='color:snow'>Novak",
                 "<b style='color:rgb(254, 254, 254)'>Novak",
@@ -124,6 +125,11 @@ class UnseenWordsTest {
             @media screen { b {margin-right:2em} }   | 12</b> <i>500
             i {vertical-align:super}                 | 12</b><i><sup>500
             p {white-space:pre-line;font-family:Jan} | <p style="white-space:pre-wrap">
+            *, ::before {border:0 solid #e5e7eb}     | 12</b><i>500
+            b {border:none red 1pt;vertical-align:top} | 12</b><i>500
+            b {border-right:1px solid}               | 12</b> <i>500
+            b {color:#222;background:#fff} p b {color:#fff;background:#036} | 12</b><i>500
+            a.note:hover + comment {position:absolute} | 12</b><i>500
             * {margin:0} a:hover {color:red}         | 12</b><i>500</i></p><q>
             """)
     void whatOnlyAStyleSetApartStaysApart(String styles, String copy) {

@@ -88,8 +88,6 @@ final class OfficeXml implements PartRules {
         Set<String> listed = depth == 1 ? ONLY_THESE.get(part) : null;
         if (listed != null) return listed.contains(name) ? Action.KEEP : Action.DROP;
         if (UNSEEN_ELEMENTS.contains(name) || isExtension(xml)) return Action.DROP;
-        // A filter's rows say themselves that they are hidden.
-        if (name.equals("filterColumn") && !part.contains("pivot")) return Action.DROP;
         if (name.equals("placeholder") && part.startsWith("word/")) return Action.DROP;
         return INSERTIONS.contains(name) ? Action.UNWRAP : Action.KEEP;
     }

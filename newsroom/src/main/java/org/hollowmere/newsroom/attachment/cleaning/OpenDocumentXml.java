@@ -23,7 +23,6 @@ final class OpenDocumentXml implements PartRules {
             "font-face-src",
             "script",
             "content-validations",
-            "filter",
             "table-source",
             "cell-range-source",
             "section-source");

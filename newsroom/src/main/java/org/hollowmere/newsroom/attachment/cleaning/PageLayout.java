@@ -12,7 +12,7 @@ import org.jsoup.nodes.TextNode;
 final class PageLayout {
     private static final Pattern APART = Pattern.compile(
             "display:(block|inline-block|table.*|flex|grid)|float:(left|right)"
-                    + "|(margin|padding|border)(-(left|right|inline)[\\w-]*)?:.*[1-9].*|vertical-align:(?!baseline|middle|sub|super).*");
+                    + "|(margin|padding|border)(-left|-right|-inline(-start|-end)?)?(-width)?:(?!.*none)([^(]* |calc\\()?[0.]*[1-9].*");
     private static final Pattern CHILDREN_APART = Pattern.compile("display:(flex|grid)");
     private static final Pattern KEEPS_LINES = Pattern.compile("white-space:(pre.*|break-spaces)");
     private static final Pattern RAISED = Pattern.compile("vertical-align:super");

@@ -18,13 +18,21 @@ import org.jsoup.select.Selector;
  */
 record PageRule(List<String> styles, Optional<List<Element>> elements) {
     private static final Pattern RULE = Pattern.compile("(?<![^{};])([^{};]*+)\\{([^{}]*+)}");
-    private static final Pattern NOT_SELECTING =
-            Pattern.compile("(?s)/\\*.*?(\\*/|$)|<!--|-->|:(hover|focus|active|visited|link)(?![\\w-])");
+    private static final Pattern COMMENT = Pattern.compile("(?s)/\\*[^\"']*?\\*/|<!--|-->");
+
+    /** Without these a selector matches the same elements, or more. */
+    private static final Pattern NARROWING =
+            Pattern.compile("::?(hover|focus|active|visited|link|before|after|backdrop)(?![\\w-])");
+
+    private static final String ANY = ":is(*)";
+
+    /** So plain that no browser finds an element where jsoup finds none. */
+    private static final Pattern PLAIN = Pattern.compile("[\\w\\s.#,>+~*-]+");
 
     static List<PageRule> allOf(Document page) {
         var rules = new ArrayList<PageRule>();
         for (Element own : page.select("[style]")) rules.add(of(own.attr("style"), Optional.of(List.of(own))));
-        RULE.matcher(page.select("style").html())
+        RULE.matcher(COMMENT.matcher(page.select("style").html()).replaceAll(""))
                 .results()
                 .forEach(rule -> rules.add(of(rule.group(2), select(rule.group(1), page))));
         for (Element old : page.select("[color], [bgcolor], body[text]")) {
@@ -35,6 +43,7 @@ record PageRule(List<String> styles, Optional<List<Element>> elements) {
                     + (behind == null ? "" : ";bgcolor:" + behind.attr("bgcolor"));
             rules.add(of(block.replaceAll(":(\\p{XDigit}{6})\\b", ":#$1"), Optional.of(List.of(old))));
         }
+        rules.removeIf(rule -> rule.elements.filter(List::isEmpty).isPresent());
         return rules;
     }
 
@@ -64,9 +73,13 @@ record PageRule(List<String> styles, Optional<List<Element>> elements) {
     }
 
     private static Optional<List<Element>> select(String written, Document page) {
-        String selector = NOT_SELECTING.matcher(written).replaceAll("").strip();
+        String selector = NARROWING.matcher(written).replaceAll(ANY).strip();
         try {
-            return Optional.of(selector.startsWith("@") ? List.of() : List.copyOf(page.select(selector)));
+            List<Element> found = selector.startsWith("@") ? List.of() : List.copyOf(page.select(selector));
+            // The head has no words, and keeps a doubtful rule among those that are judged.
+            boolean doubtful =
+                    found.isEmpty() && !PLAIN.matcher(selector.replace(ANY, "")).matches();
+            return Optional.of(doubtful ? List.of(page.head()) : found);
         } catch (Selector.SelectorParseException | IllegalArgumentException _) {
             return Optional.empty();
         }

@@ -2,11 +2,10 @@ package org.hollowmere.newsroom.attachment.cleaning;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
@@ -65,28 +64,43 @@ final class PageStyles {
 
     /** Words may have their colour from one rule, and their ground from another. */
     private static Optional<String> firstThatBlends(Document page, List<PageRule> rules) {
-        Map<Element, Set<String>> letters = inherit(page, rules, LETTERS, Colours.BLACK);
-        Map<Element, Set<String>> grounds = inherit(page, rules, GROUND + "|bgcolor", Colours.WHITE);
-        for (Element element : page.body().getAllElements()) {
-            Set<String> behind = grounds.getOrDefault(element, Set.of());
-            if (!element.ownText().isBlank() && anyBlend(letters.getOrDefault(element, Set.of()), behind))
-                return Optional.of("background:" + String.join(" ", behind));
+        var given = new HashMap<Element, Set<Look>>();
+        for (PageRule rule : rules) {
+            var look = new Look(colourOf(rule, LETTERS), colourOf(rule, GROUND + "|bgcolor"));
+            if ((look.letters + look.ground).isEmpty()) continue;
+            for (Element element : rule.elements().orElse(List.of()))
+                given.computeIfAbsent(element, _ -> new LinkedHashSet<>()).add(look);
+        }
+        var possible = new HashMap<Element, List<Look>>();
+        for (Element element : page.getAllElements()) {
+            List<Look> above = possible.getOrDefault(element.parent(), List.of(new Look(Colours.BLACK, Colours.WHITE)));
+            List<Look> own = List.copyOf(given.getOrDefault(element, Set.of()));
+            List<Look> whole = over(own, own).stream().filter(Look::isWhole).toList();
+            List<Look> looks = own.isEmpty() ? above : whole.isEmpty() ? over(own, above) : whole;
+            possible.put(element, looks);
+            for (Look look : element.ownText().isBlank() || element.is("title") ? List.<Look>of() : looks) {
+                if (Colours.blend(look.letters, look.ground)) return Optional.of("background:" + look.ground);
+            }
         }
         return Optional.empty();
     }
 
-    /** The colours that each element may have. */
-    private static Map<Element, Set<String>> inherit(Document page, List<PageRule> rules, String name, String usual) {
-        var colours = new HashMap<Element, Set<String>>();
-        for (PageRule rule : rules) {
-            String colour = colourOf(rule, name);
-            if (colour.isEmpty()) continue;
-            for (Element element : rule.elements().orElse(List.of()))
-                colours.computeIfAbsent(element, _ -> new TreeSet<>()).add(colour);
+    /** A colour that is empty is left to another rule, or to the parent. */
+    private record Look(String letters, String ground) {
+        boolean isWhole() {
+            return !letters.isEmpty() && !ground.isEmpty();
         }
-        for (Element element : page.getAllElements())
-            colours.putIfAbsent(element, colours.getOrDefault(element.parent(), Set.of(usual)));
-        return colours;
+
+        Look over(Look other) {
+            return new Look(letters.isEmpty() ? other.letters : letters, ground.isEmpty() ? other.ground : ground);
+        }
+    }
+
+    private static List<Look> over(List<Look> upper, List<Look> lower) {
+        return upper.stream()
+                .flatMap(look -> lower.stream().map(look::over))
+                .distinct()
+                .toList();
     }
 
     private static boolean anyBlend(Set<String> letters, Set<String> grounds) {

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 
 /**
- * Finds words that an office file's rules, formulas and links cite, and that its text no longer has. They are left behind
+ * Finds words that an office file's filters, rules, formulas and links cite, and that its text no longer has. They are left behind
  * when a row is deleted or a heading is changed.
  */
 final class UnshownWords implements XmlWalk {
@@ -37,8 +37,8 @@ final class UnshownWords implements XmlWalk {
 
     static void find(Map<String, byte[]> copy, Cleaning cleaning) throws XMLStreamException {
         List<byte[]> parts = copy.entrySet().stream()
-                .filter(part ->
-                        part.getKey().matches("(content|xl/(workbook|sharedStrings|worksheets/\\w+)|word/\\w+)\\.xml"))
+                .filter(part -> part.getKey()
+                        .matches("(content|xl/(workbook|sharedStrings|(worksheets|tables)/\\w+)|word/\\w+)\\.xml"))
                 .map(Map.Entry::getValue)
                 .toList();
         var search = new UnshownWords(cleaning);
@@ -53,7 +53,9 @@ final class UnshownWords implements XmlWalk {
             case "map" -> citeQuoted(tag.get("condition"), WORD);
             case "condition" -> citeQuoted(tag.get("value"), WORD);
             case "named-expression" -> citeQuoted(tag.get("expression"), WORD);
-            case "data-pilot-member" -> citeQuoted('"' + tag.get("name") + '"', WORD);
+            case "data-pilot-member" -> citeValue(tag.get("name"));
+            case "filter-condition", "filter-set-item" -> citeValue(tag.get("value"));
+            case "filter", "customFilter" -> citeValue(tag.get("val"));
             case "table-cell" -> citeQuoted(tag.get("formula"), NAME);
             case "a", "hyperlink" -> {
                 var heading = HEADING.matcher(tag.get("href") + tag.get("anchor"));
@@ -72,6 +74,10 @@ final class UnshownWords implements XmlWalk {
     public void text(Tag tag, String text) {
         if (tag.isBelow("cfRule") || tag.name().equals("definedName")) citeQuoted(text, WORD);
         else if (tag.name().equals("f")) citeQuoted(text, NAME);
+    }
+
+    private void citeValue(String value) {
+        if (WORD.matcher(value).find()) cite(value.replace("*", ""));
     }
 
     private void citeQuoted(String formula, Pattern counts) {
