@@ -9,6 +9,6 @@
 
 **Cause.** The busiest routers were over a minute behind, so presumably no renewal of theirs arrived fresh. Replicas say *lapsed* for only 60 s, and then deny the record.
 
-**Fix.** A floodfill warms up again while its links are late and two subnets' delays reach 2 s, as it does after a pause.
+**Fix.** A floodfill warms up again while its links are late and two subnets' delays reach 1 s, as it does after a pause.
 
-**Cost.** For 45 s after that, a message to an absent address times out instead of failing at once. A floodfill whose own line adds 2 s never denies anything.
+**Cost.** For 45 s after that, a message to an absent address times out instead of failing at once. A floodfill whose own round trips take 1.8 s never denies anything.
