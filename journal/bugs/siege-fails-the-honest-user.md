@@ -19,3 +19,6 @@ Every failure was explicit: 43 `no_capacity`, 16 `timeout` and 11 `peer_full`. O
 - The counter includes cells on any link that the relay closed, even an attacker's own. `sum` twice left 7,560 frames on a link that it had stalled, and then filled the table of links from the same subnet. Once it also left 4,298 cells at middle hops.
   That adds up to 19,418, which is near the count. So no honest tunnel may have lost a cell, but the same steps dropped none with seed 92003.
 - It is not known whether the messages failed for lack of CPU, or in the second flood of streams, which the shorter run did not reach.
+
+**Tried in virtual time.** A stranger stalled a link, left 7,560 frames for it, and dialled 24,000 more from the same address in 40 s, beside an honest tunnel. The relay evicted 18,438 links, passed on all 2,072 honest cells, and counted none as dropped.
+So those steps alone do not explain the count. A crowded subnet loses first the links that were heard longest ago, so the stalled one would go only by chance. The siege itself was not run again.
