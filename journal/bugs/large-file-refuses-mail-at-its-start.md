@@ -12,4 +12,4 @@ It no longer does: a repeat is left out when it is read, and a parcel has the sa
 
 Starting the spool at once lost, since every start would then have confirmed mail in two files.
 
-**Cost.** Such a start can pass the quota by a sixteenth. If something else fills the disk meanwhile, no mail can be read until the spool fits. A file that is moving to hosts still refuses mail until it has moved.
+**Cost.** Such a start can pass the quota by a sixteenth. A tester had another mailbox fill the disk meanwhile, and no mail could be read until the spool fitted. So a file of zeros now keeps twice its room. A file that is moving to hosts still refuses mail until it has moved.

@@ -7,7 +7,7 @@
 
 A killed run leaves a parcel on one host, which is cut off. A reader finds the mailbox empty while the two others can write nothing. When the first is back, the message is shown, past its 60 s. Its sender was told `unknown`, and nothing is lost.
 
-**Why it stays.** Hosts that are only full do take closings: they refuse new mail 4 MiB earlier, and pins 2 MiB earlier. This needs two disks that something else has filled, or a revoked token past its slack. Nothing can then record the absence, and the hosts hold the same as if no reader had come, when the message must be shown.
+**Why it stays.** Hosts that are only full do take closings: they refuse new mail 4 MiB earlier, and pins 1 MiB earlier. This needs two disks that something else has filled, or a revoked token past its slack. Nothing can then record the absence, and the hosts hold the same as if no reader had come, when the message must be shown.
 The reader could be kept waiting, but an empty mailbox is silent too, and `open` must succeed so that full hosts can be emptied.
 
 The same follows past 16,384 runs or hours of unread mail, which one closing cannot list. Closings in several records would cure that, and were not built.

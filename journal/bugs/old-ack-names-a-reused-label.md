@@ -20,7 +20,7 @@ No router needs a number any more. So [machines that are cloned](cloned-routers-
 | A record before each showing of an answer | A round trip each, and it saves only an answer that nobody was shown |
 | `send` refuses a label of the last 8 days | A program with one fixed label could not send at all |
 
-**Cost.** A program that uses its labels again, against the socket's page, finds the answers that it left unacknowledged under labels of the router's. With one copy, a stream's first ack takes one more commit, and its label about 450 bytes for 8 days.
+**Cost.** A program that uses its labels again finds the answers that it left unacknowledged under labels of the router's, as a tester has shown. That breaks "the same `stream` and `seq`" for it: bac96f4a asked for a new label for each stream, but took such a one. It is the price of ruling out the loss. With one copy, a stream's first ack takes one more commit, and its label about 450 bytes for 8 days.
 With hosts, its later acks take one round trip less, since the record is renewed only after 12 hours.
 
 **The limits.** A label is remembered for 8 days, as a key is, and not past `delete_mailbox`. What bac96f4a acknowledged left no record. The model allows the first two.

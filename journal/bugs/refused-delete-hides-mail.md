@@ -10,3 +10,5 @@
 **Cause.** The deletion looks for mail with a pass of its own, and parcels keep the mark of the latest pass. Nothing kept a reader from beginning an earlier one meanwhile.
 
 **Fix.** `open` waits for a deletion that is at work, which also keeps the requests in order. The search now pipelines them too. It costs that wait.
+
+A tester then showed two faults of that wait. The `open` had been planned before it, so could not choose `one_copy`. And with two hosts down it waited past its 40 s. It is now planned afterwards, and shares the deletion's failure if the hosts are silent for 40 s.

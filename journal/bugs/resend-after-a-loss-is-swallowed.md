@@ -9,6 +9,6 @@ Two hosts lost their disks, with an unread keyed message. After `accept-loss` it
 
 **Cause.** A run confirmed a repeat from its memory of the first copy, with no call to the hosts.
 
-**Fix.** With hosts, only an acknowledged key spares the write. Forgetting the keys at a break would not do, since an idle router has not heard of it.
+**Fix.** It first asks the hosts for that copy, and stores the resend unless two sign for it. Forgetting the keys at a break would not do, since an idle router has not heard of it.
 
-**Cost.** A resend of unread mail takes a round trip, and room until the first is acknowledged, as it did after a restart. A full mailbox refuses it.
+**Cost.** A resend of unread mail takes a round trip. Storing it always was tried first, and [could fill the mailbox for good](resend-fills-the-mailbox.md).

@@ -278,6 +278,13 @@ public final class Mailbox implements Destination.Listener {
                 .filter(_ -> isCongested);
     }
 
+    Optional<String> heldUpWarning() {
+        return Optional.of("The mailbox " + plan.name()
+                        + " has mail that waits, since its hosts have no room to record what is shown."
+                        + " Acknowledge what you have been shown, or tell their operator.")
+                .filter(_ -> cursor != null && cursor.isHeldUp());
+    }
+
     Optional<String> dropWarning() {
         HostedDrop drop = jobs.store() == null || cursor == null ? null : drop();
         if (drop == null || !drop.lacksLetter()) return Optional.empty();
@@ -298,9 +305,24 @@ public final class Mailbox implements Destination.Listener {
         return fullWarning;
     }
 
-    /** It waits for the acks that have come. */
+    /** It waits for the acks that have come. No reader may come before its answer. */
     void checkIsEmpty(Consumer<Boolean> answer, Consumer<StorageFailure> onFailure) {
-        acks.afterPending(() -> jobs.run(MailStore::isEmpty, answer, onFailure));
+        Timer giveUp = loop.whileOnline()
+                .after(LONGEST_RETRYING_MILLIS, () -> onFailure.accept(unavailable != null ? unavailable : whySlow()));
+        Consumer<Runnable> end = then -> {
+            if (!giveUp.isSet()) return;
+            giveUp.cancel();
+            then.run();
+        };
+        probe();
+        acks.afterPending(() -> {
+            if (!giveUp.isSet()) return; // A reader may have come since.
+            MailStore.Pass pass = store().passWithoutReader();
+            jobs.run(
+                    store -> store.isEmpty(pass),
+                    isEmpty -> end.accept(() -> answer.accept(isEmpty)),
+                    failure -> end.accept(() -> onFailure.accept(failure)));
+        });
     }
 
     /** Goes offline. The action follows once its storage is no longer in use. */

@@ -130,6 +130,10 @@ public final class MailboxCursor {
         onNewsOfDrop();
     }
 
+    boolean isHeldUp() {
+        return pass.isHeldUp();
+    }
+
     Reader reader() {
         return reader;
     }

@@ -41,6 +41,7 @@ import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.mail.box.Import;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.MailStore.Arrival;
+import org.hollowmere.daemon.mail.box.Move;
 import org.hollowmere.daemon.mail.box.Position;
 import org.hollowmere.daemon.mail.box.Stamp;
 import org.hollowmere.daemon.mail.box.Storage;
@@ -917,6 +918,26 @@ class HostedMailTest extends MailStories {
         try (MailStore old = Mail.open(file)) {
             ((HostedStorage) store.storage()).copyFrom(old.storage());
         }
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void evenIfThatMachineRaisesTheFloorMeanwhile(@TempDir Path here) throws Exception {
+        Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "unread"));
+        Storage hosted = store.storage();
+        var raced = (Move.Hosts) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    Object result = method.invoke(hosted, arguments);
+                    if (method.getName().equals("floor") && arguments[0] == Storage.Section.PARCELS)
+                        hosted.compact(start - 48 * HOUR);
+                    return result;
+                });
+
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            if (catchThrowable(() -> Move.copy(old.storage(), raced)) != null) move(old);
+        }
+
+        reopen();
         assertThat(texts()).containsExactly("unread");
     }
 

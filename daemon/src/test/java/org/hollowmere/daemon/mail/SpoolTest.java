@@ -42,14 +42,16 @@ class SpoolTest {
             List<MailStore.Verdict> verdicts =
                     store(store, Mail.withKey(arrival("b", 0, "again"), "key"), arrival("b", 1, "meanwhile"));
             List<MailStore.Verdict> tooLong = store(store, arrival("c", 0, "x".repeat(QUOTA / 8)));
+            long kept = Path.of(file + "-incoming-room").toFile().length();
             isChecked.complete(true);
+            assertThat(kept).as("room for what it has taken, and no more").isBetween(1000L, 10_000L);
             assertThat(verdicts).containsOnly(SAFE);
             assertThat(tooLong).containsExactly(OVER_QUOTA);
             store.warmUp();
             store(store, arrival("b", 2, "afterwards"));
 
             assertThat(Mail.texts(store)).containsExactly("old", "meanwhile", "afterwards");
-            assertThat(SpoolingStorage.spoolOf(file)).doesNotExist();
+            assertThat(file.resolveSibling("")).isDirectoryNotContaining("glob:**incoming*");
             store.remove(Map.of("b", 1L), Long.MAX_VALUE, 0);
             assertThat(Mail.everythingIn(directory.root())).doesNotContain("meanwhile");
         }

@@ -12,6 +12,7 @@ import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.daemon.mail.drop.DropFormat;
 import org.hollowmere.daemon.mail.hosts.HostedStorage;
 import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
@@ -240,6 +241,110 @@ class MailboxStoriesTest {
     }
 
     @Test
+    void andKeepsItsOrderIfSeveralAreLost() throws Exception {
+        tell(() -> {
+            var owner = new Owner(world, token);
+            DropAddress drop = owner.goAway();
+            var sender = new Sender(world);
+            sender.sendAndWait("s", drop);
+            SimDisk small = world.hosts.get(2).machine.disk();
+            Runnable rejoin = world.cut(world.hosts.get(2).machine, it -> it != sender.machine);
+            small.setFreeSpace((12L << 20) + 500_000);
+            world.sleep(10);
+            for (int file = 0; file < 3; file++) {
+                sender.send("s", drop, 1_000_000, "");
+                if (file == 1) sender.awaitOutcomes();
+                assertThat(sender.sendAndWait("s", drop)).isEqualTo("stored");
+            }
+            world.hosts.get(2).machine.kill();
+            small.setFreeSpace(SimDisk.PLENTY);
+            rejoin.run();
+            loseTwoDisks();
+            world.sleep(100);
+
+            sender.sendAndWait("s", drop);
+
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/0", "s/2", "s/4", "s/6", "s/7");
+        });
+    }
+
+    @Test
+    void aResendOfWhatTheHostsStillHaveNeedsNoRoom() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            assertThat(router.readAll(token).shown).isEmpty();
+            store(streamTo(router), "first", "key");
+            setFreeSpaceOfTwo(11L << 20);
+
+            store(streamTo(router), "again", "key");
+
+            assertThat(texts(router.readAll(token))).containsExactly("first");
+        });
+    }
+
+    @Test
+    void aStreamWhoseStartIsBelowTheFloorIsShownWhileAHostIsDown() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            MailRouter.Inflow stream = streamTo(router);
+            store(stream, "first", "");
+            router.ack(router.readAll(token).shown.getFirst());
+            world.sleep(10);
+            world.skipDays(1);
+            store(stream, "second", "");
+            world.skipDays(3);
+            store(streamTo(router), "other", "");
+            router.ack(router.readAll(token).shown.getLast());
+            world.sleep(300);
+
+            world.hosts.getFirst().machine.kill();
+
+            assertThat(texts(opened().readAll(token))).containsExactly("second");
+        });
+    }
+
+    @Test
+    void anOpenBehindADeletionFindsItDone() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+
+            router.delete(Placement.ONE_COPY);
+            world.await("the open", router::isIdle);
+
+            assertThat(router.hasReader()).isTrue();
+            assertThat(router.hasFile()).isTrue();
+        });
+    }
+
+    @Test
+    void orIsToldInTimeThatTheHostsAreDown() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            world.hosts.subList(0, 2).forEach(it -> it.machine.kill());
+
+            router.delete(Placement.AS_BEFORE);
+
+            assertThat(world.await("the refusal", router::isIdle))
+                    .as("virtual milliseconds")
+                    .isLessThan(42_000);
+        });
+    }
+
+    @Test
+    void copiesFromALargerHostLeaveRoomForPins() throws Exception {
+        tell(() -> {
+            DropAddress drop = new Owner(world, token).goAway();
+            setFreeSpaceOfTwo(11L << 20);
+
+            new Sender(world).sendAndWait("s", drop, 700_000, "");
+            world.sleep(300);
+
+            assertThat(world.hosts.getLast().lettersIn(drop, DropFormat.PAID)).isOne();
+            assertThat(world.hosts.getFirst().lettersIn(drop, DropFormat.PAID)).isZero();
+        });
+    }
+
+    @Test
     void whatTwoFullHostsHaveRefusedDoesNotAppearFromTheSilentThird() throws Exception {
         tell(() -> {
             MailRouter router = opened();
@@ -281,7 +386,7 @@ class MailboxStoriesTest {
             MailRouter.Inflow stream = streamTo(router);
             for (int i = 0; i < 3; i++) send(stream, "m" + i, "key" + i, 20);
             store(stream, "m3", "key3");
-            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(9L << 20));
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace((8L << 20) + 500_000));
             world.sleep(10);
 
             List<MailModel.Showing> shown = router.readAll(token).shown;

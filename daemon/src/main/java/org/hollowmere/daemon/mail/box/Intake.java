@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -15,7 +16,7 @@ import org.hollowmere.daemon.mail.box.MailStore.Verdict;
 import org.hollowmere.daemon.mail.box.Storage.Item;
 import org.hollowmere.node.Deadline;
 
-/** One batch of new mail on its way to the storage. It reads nothing there. */
+/** One batch of new mail on its way to the storage.  */
 final class Intake {
     private final Storage storage;
     private final OwnRecords own;
@@ -45,6 +46,7 @@ final class Intake {
     List<Verdict> store(List<Arrival> arrivals, Consumer<StorageFailure> onTrouble) {
         var failures = new HashMap<String, StorageFailure>();
         try {
+            if (storage instanceof LogRecovery.Hosts hosts) checkOriginals(hosts, arrivals);
             for (Arrival arrival : arrivals) add(arrival);
             if (!parcels.isEmpty()) write(failures);
         } catch (StorageFailure e) {
@@ -70,6 +72,20 @@ final class Intake {
 
     List<Parcel> confirmed() {
         return parcels;
+    }
+
+    /** Hosts may have lost them in a break of which this run has not heard. */
+    private void checkOriginals(LogRecovery.Hosts hosts, List<Arrival> arrivals) throws StorageFailure {
+        var digests = new TreeMap<Position, List<byte[]>>();
+        for (Arrival arrival : arrivals) {
+            byte[] digest = MessageKey.digest(arrival.stored().from(), arrival.key());
+            if (digest.length == 0) continue;
+            for (Position parcel : keys.unreadWith(digest))
+                digests.computeIfAbsent(parcel, _ -> new ArrayList<>()).add(digest);
+        }
+        for (Position parcel : hosts.notOnTwo(List.copyOf(digests.keySet()))) {
+            for (byte[] digest : digests.getOrDefault(parcel, List.of())) keys.forgetUnread(digest);
+        }
     }
 
     private void add(Arrival arrival) throws StorageFailure {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyIndex {
     /** A key that is not acknowledged is that of a message which this run has confirmed. */
     static final String KEYS =
-            "CREATE TABLE keys (digest BLOB, stored_at, until, acknowledged, PRIMARY KEY (digest, stored_at)) WITHOUT ROWID";
+            "CREATE TABLE keys (digest BLOB, stored_at, until, acknowledged, parcel, PRIMARY KEY (digest, stored_at)) WITHOUT ROWID";
 
     static final String RECORDS =
             "CREATE TABLE key_records (position BLOB PRIMARY KEY, newest, until, charge) WITHOUT ROWID";
@@ -101,7 +101,7 @@ final class KeyIndex {
                 ? MessageKey.LIFE_IN_DROP_MILLIS
                 : MessageKey.LIFE_MILLIS;
         List<MessageKey> keys = MessageKey.parse(record.body());
-        for (MessageKey key : keys) add(key, key.storedAt() + life, true);
+        for (MessageKey key : keys) add(key, key.storedAt() + life, true, Position.START);
         long newest = keys.stream().mapToLong(MessageKey::storedAt).max().orElse(0);
         long charge = record.version() == LabelUse.RECORD_VERSION
                 ? 0
@@ -123,12 +123,23 @@ final class KeyIndex {
     synchronized void onConfirmed(Parcel parcel) throws StorageFailure {
         if (!isLoaded) return;
         for (KeyPin copy : parcel.keyed())
-            if (!has(copy.key().digest(), parcel.storedAt())) add(copy.key(), copy.until(), false);
+            if (!has(copy.key().digest(), parcel.storedAt())) add(copy.key(), copy.until(), false, copy.parcel());
     }
 
     /** Whether a message with that key need not be stored. False if that is not known yet. */
     boolean has(byte[] digest, long networkTime) throws StorageFailure {
         return scratch.number("SELECT count(*) FROM keys WHERE digest = ? AND until >= ?", digest, networkTime) > 0;
+    }
+
+    /** The parcels on whose strength {@link #has} would say so. */
+    List<Position> unreadWith(byte[] digest) throws StorageFailure {
+        return scratch.query(
+                "SELECT parcel FROM keys WHERE digest = ? AND NOT acknowledged", ParcelIndex::position, (Object)
+                        digest);
+    }
+
+    void forgetUnread(byte[] digest) throws StorageFailure {
+        scratch.update("DELETE FROM keys WHERE digest = ? AND NOT acknowledged", (Object) digest);
     }
 
     boolean isAcknowledged(KeyPin copy) throws StorageFailure {
@@ -201,13 +212,14 @@ final class KeyIndex {
         originals.forgetExpiredBy(time);
     }
 
-    private void add(MessageKey key, long until, boolean isAcknowledged) throws StorageFailure {
+    private void add(MessageKey key, long until, boolean isAcknowledged, Position parcel) throws StorageFailure {
         scratch.update(
-                "INSERT INTO keys VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET until = max(until, ?3), acknowledged = max(acknowledged, ?4)",
+                "INSERT INTO keys VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET until = max(until, ?3), acknowledged = max(acknowledged, ?4)",
                 key.digest(),
                 key.storedAt(),
                 until,
-                isAcknowledged);
+                isAcknowledged,
+                parcel);
     }
 
     /** So that restarts do not refill it, the newest key of an earlier run counts as having emptied it. */

@@ -67,7 +67,7 @@ final class Lineup {
     private final NoteIndex notes;
     private final List<Waiting> waiting = new ArrayList<>();
     private final Queue<Position> originalsElsewhere = new LinkedBlockingQueue<>(Storage.MAX_RECORDS);
-    private boolean isHeldUp;
+    private volatile boolean isHeldUp;
 
     Lineup(long pass, Storage storage, Scratch scratch, ParcelIndex parcels, KeyIndex keys, Election election) {
         this.pass = pass;
@@ -100,6 +100,10 @@ final class Lineup {
     /** Any thread may call it, and it does not wait. */
     boolean mayLackOriginal() {
         return !originalsElsewhere.isEmpty();
+    }
+
+    boolean isHeldUp() {
+        return isHeldUp;
     }
 
     /** Whether a repeat has lately been hidden for a parcel that the pass has not met. Any thread may call it. */

@@ -48,6 +48,9 @@ public final class LogRecovery {
         /** As {@link Storage#retract}, and writes that record in the same request. */
         void retract(List<Name> names, Item record) throws StorageFailure;
 
+        /** Of these parcels, those for which two hosts do not now sign. */
+        List<Position> notOnTwo(List<Position> parcels) throws StorageFailure;
+
         /** Of these parcels, those that are not proven to be erased. */
         List<Position> notErased(List<Position> parcels) throws StorageFailure;
 

@@ -146,6 +146,11 @@ public final class MailStore implements AutoCloseable {
             return inDrop.mayLackOriginal();
         }
 
+        /** Whether mail waits because the hosts refuse pins. It does not wait. */
+        public boolean isHeldUp() {
+            return direct.isHeldUp() || inDrop.isHeldUp();
+        }
+
         public boolean hasShown(String label, long seq) {
             Labels known = labels;
             return known != null && known.pass == id && known.shown.reaches(label, seq);
@@ -342,8 +347,7 @@ public final class MailStore implements AutoCloseable {
     public List<Verdict> store(List<Arrival> arrivals, LongSupplier networkTime, Consumer<StorageFailure> onTrouble) {
         var intake = new Intake(storage, own, keys, networkTime);
         List<Verdict> verdicts = intake.store(arrivals, onTrouble);
-        // Hosts may lose a parcel in a break of which this run has not heard, so there each resend is stored.
-        if (storage.isRemote()) return verdicts;
+
         try {
             for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel);
         } catch (StorageFailure e) {
@@ -480,8 +484,16 @@ public final class MailStore implements AutoCloseable {
 
     /** Whether it holds no message that a reader would be shown. There must be no reader. */
     public boolean isEmpty() throws StorageFailure {
+        return isEmpty(passWithoutReader());
+    }
+
+    /** It does no harm to a reader that comes later. It does not wait. */
+    public Pass passWithoutReader() {
         if (storage.isRemote()) listAgain();
-        var pass = new Pass(passes.incrementAndGet());
+        return new Pass(passes.incrementAndGet());
+    }
+
+    public boolean isEmpty(Pass pass) throws StorageFailure {
         return pass.read().isEmpty()
                 && pass.readDrop().isEmpty()
                 && storage.drop().filter(Drop::lacksLetter).isEmpty();

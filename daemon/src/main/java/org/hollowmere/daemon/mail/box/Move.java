@@ -238,10 +238,21 @@ public final class Move {
         }
         writeAbove(floor, notes);
         writeAbove(floor, parcels);
+        if (!parcels.isEmpty())
+            requireFloorBelow(above(floor, parcels.getFirst().name().position()));
         pin(pins);
         byte[] all = fingerprints.toBytes();
         for (int at = 0; at < all.length; at += RECORD_BYTES)
             writeFingerprints(Arrays.copyOfRange(all, at, Math.min(all.length, at + RECORD_BYTES)));
+    }
+
+    /** Hosts also sign for what is below a floor, and another router may have raised that meanwhile. */
+    private void requireFloorBelow(Position first) throws StorageFailure {
+        if (hosts.floor(Section.PARCELS) > first.began())
+            throw new StorageFailure(
+                    StorageFailure.Kind.CONGESTED,
+                    "Another router has tidied the mailbox while its mail was moving.",
+                    "Open it again.");
     }
 
     /** Without their streams, which get other names if the move is taken back. */

@@ -397,7 +397,7 @@ public final class OneCopyStorage implements Storage {
         }
     }
 
-    private static StorageFailure cannotUse(Path file, String why) {
+    static StorageFailure cannotUse(Path file, String why) {
         return new StorageFailure(
                 Kind.DISK_FULL,
                 "Cannot use the mail in " + file + ": " + why + ".",

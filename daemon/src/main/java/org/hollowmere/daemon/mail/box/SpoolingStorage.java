@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,8 +10,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.platform.Futures;
-import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +22,26 @@ import org.jspecify.annotations.Nullable;
 public final class SpoolingStorage implements Storage {
     private static final int QUOTA_PER_SPOOL = 16;
 
-    /** Its mail must fit the disk a second time, with a journal. */
-    private static final int FREE_PER_SPOOL = 4;
+    /** Half is for pages that are not full. */
+    private static final int ROOM_PER_MAIL = 2;
 
     private final CompletableFuture<OneCopyStorage> opening;
     private final OneCopyStorage spool;
     private final long quotaBytes;
     private final Turns turns = new Turns();
+
+    /** Zeros that keep room on the disk for the spool's mail in the first file. */
+    private final Path ballast;
+
+    private long ballastBytes;
     private volatile @Nullable OneCopyStorage whole;
     private volatile @Nullable StorageFailure failure;
 
-    private SpoolingStorage(CompletableFuture<OneCopyStorage> opening, OneCopyStorage spool, long quotaBytes) {
+    private SpoolingStorage(
+            Path ballast, CompletableFuture<OneCopyStorage> opening, OneCopyStorage spool, long quotaBytes) {
 
+        this.ballast = ballast;
+        ballastBytes = ballast.toFile().length();
         this.opening = opening;
         this.spool = spool;
         this.quotaBytes = quotaBytes;
@@ -47,11 +57,9 @@ public final class SpoolingStorage implements Storage {
         CompletableFuture<OneCopyStorage> opening = Background.start(opener);
         try {
             if (!Futures.completesWithin(opening, patience)) {
-                long free = Platform.current()
-                        .disk()
-                        .freeSpace(file.toAbsolutePath().resolveSibling(""));
-                long room = Math.min(quotaBytes / QUOTA_PER_SPOOL, free / FREE_PER_SPOOL);
-                return new SpoolingStorage(opening, OneCopyStorage.open(spoolOf(file), room, false), quotaBytes);
+                long room = quotaBytes / QUOTA_PER_SPOOL;
+                return new SpoolingStorage(
+                        ballastOf(file), opening, OneCopyStorage.open(spoolOf(file), room, false), quotaBytes);
             }
         } catch (IOException | StorageFailure _) {
             // Senders wait for the file then.
@@ -62,7 +70,8 @@ public final class SpoolingStorage implements Storage {
     /** Adds what an earlier run has left in a spool. If that fails, it closes the storage. */
     public static OneCopyStorage withLeftSpool(Path file, OneCopyStorage opened) throws StorageFailure {
         try {
-            if (Files.exists(spoolOf(file))) opened.takeIn(OneCopyStorage.open(spoolOf(file), 0, false));
+            if (Files.exists(spoolOf(file)))
+                takeIn(opened, OneCopyStorage.open(spoolOf(file), 0, false), ballastOf(file));
             return opened;
         } catch (StorageFailure e) {
             opened.close();
@@ -107,7 +116,21 @@ public final class SpoolingStorage implements Storage {
     public Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime)
             throws StorageFailure {
         try (var _ = turns.take()) {
-            return forNewMail().append(items, deadlines, networkTime);
+            OneCopyStorage target = forNewMail();
+            if (whole != null) return target.append(items, deadlines, networkTime);
+            long bytes = items.stream()
+                            .mapToLong(it -> LocalRecords.entry(it).size())
+                            .sum()
+                    * ROOM_PER_MAIL;
+            try {
+                growBallast(bytes);
+                return target.append(items, deadlines, networkTime);
+            } catch (StorageFailure e) {
+                growBallast(0);
+                throw e;
+            } finally {
+                ballastBytes = ballast.toFile().length();
+            }
         }
     }
 
@@ -149,6 +172,29 @@ public final class SpoolingStorage implements Storage {
         }
     }
 
+    /** To so much more than it was before this batch. */
+    private void growBallast(long bytes) throws StorageFailure {
+        try {
+            if (Files.notExists(ballast)) PrivateFiles.createAnywhere(ballast, new byte[0]);
+            try (var out = new RandomAccessFile(ballast.toFile(), "rw")) {
+                out.setLength(ballastBytes);
+                out.seek(ballastBytes);
+                out.write(new byte[Math.toIntExact(bytes)]);
+            }
+        } catch (IOException e) {
+            throw OneCopyStorage.cannotUse(ballast, Problem.describe(e)).withNothingWritten();
+        }
+    }
+
+    private static Path ballastOf(Path file) {
+        return Path.of(file + "-incoming-room");
+    }
+
+    private static void takeIn(OneCopyStorage opened, OneCopyStorage spool, Path ballast) throws StorageFailure {
+        var _ = ballast.toFile().delete();
+        opened.takeIn(spool);
+    }
+
     private OneCopyStorage forNewMail() throws StorageFailure {
         StorageFailure why = failure;
         if (why != null) throw why.withNothingWritten();
@@ -162,7 +208,7 @@ public final class SpoolingStorage implements Storage {
         try {
             OneCopyStorage opened = Background.await(opening);
             try (var _ = turns.take()) {
-                if (whole == null) opened.takeIn(forNewMail());
+                if (whole == null) takeIn(opened, forNewMail(), ballast);
                 whole = opened;
             }
             return opened;

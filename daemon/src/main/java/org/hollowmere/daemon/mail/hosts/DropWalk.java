@@ -60,6 +60,9 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         }
     }
 
+    /** A letter whose predecessor hosts may have lost, or never have stored. */
+    private record Orphan(Position position, Position missing) {}
+
     private record Pushed(Position position, @Nullable Entry entry) {}
 
     private static final class Scan {
@@ -92,10 +95,10 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     /** The predecessors for which letters wait. Past its bound, those wait for the next poll. */
     private final Set<Position> awaited = new HashSet<>();
 
-    /** For a stream, the letter that it waits for, which hosts may have lost or never have stored. It has the same bound. */
-    private final Map<Long, Position> maybeLost = new HashMap<>();
+    /** The first such of each stream, which all its later letters wait behind. It has the same bound. */
+    private final Map<Long, Orphan> orphans = new HashMap<>();
 
-    /** Those of them that a later letter has shown to have had a receipt. */
+    /** Their predecessors, once a later letter has shown them to have had a receipt. */
     private final Set<Position> lost = new HashSet<>();
 
     /** By the network's time, once it has taken a step. */
@@ -193,6 +196,8 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         Position due = scanFrom.getAndSet(NOWHERE);
         if (!due.equals(NOWHERE)) untaken.addAll(List.of(due, NOWHERE));
         if (untaken.isEmpty()) return;
+        // The scan judges them anew.
+        orphans.values().removeIf(it -> untaken.floor(it.position) != null && untaken.ceiling(it.position) != null);
         scan = new Scan(untaken.first(), untaken.last(), now);
         if (scan.upTo.equals(NOWHERE) && scan.from.compareTo(firstWaiting) <= 0) {
             firstWaiting = NOWHERE;
@@ -261,6 +266,7 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     private Verdict judge(Candidate letter, Map<Position, Fate> fates, long now, Drop.Sink sink) throws StorageFailure {
         if (letter.opened == null) return Verdict.DISCARD;
         if (follows(letter, sink)) return Verdict.TAKE;
+        if (orphanBefore(letter) != null) return Verdict.WAIT;
         Position previous = letter.previous().orElseThrow();
         Fate fate = fates.getOrDefault(previous, Fate.UNSURE);
         boolean wasStored = letter.opened.letter().isPreviousStored();
@@ -286,18 +292,22 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     /** A failure ends its stream, so a letter shows that all which were settled when it was sent have had receipts. */
     private void noteLoss(Candidate waiting, boolean isPreviousGone) {
         Letter.Opened opened = Objects.requireNonNull(waiting.opened);
-        long stream = secrets.nameOf(opened);
-        Position missing = maybeLost.get(stream);
-        if (missing != null
-                && missing.compareTo(waiting.position) < 0
-                && (opened.letter().isPreviousStored()
-                        || age(missing, 1000 * waiting.position.began()) > SETTLED_MILLIS)) {
-            lost.add(missing);
-            maybeLost.remove(stream);
-            scanFrom(missing);
-        } else if (isPreviousGone && maybeLost.size() + lost.size() < MAX_AWAITED) {
-            maybeLost.putIfAbsent(stream, waiting.previous().orElseThrow());
+        Orphan first = orphanBefore(waiting);
+        if (first != null) {
+            boolean hadReceipt = opened.letter().isPreviousStored()
+                    || age(first.missing, 1000 * waiting.position.began()) > SETTLED_MILLIS;
+            if (hadReceipt && lost.add(first.missing)) scanFrom(first.position);
+        } else if (isPreviousGone && orphans.size() + lost.size() < MAX_AWAITED) {
+            orphans.put(
+                    secrets.nameOf(opened),
+                    new Orphan(waiting.position, waiting.previous().orElseThrow()));
         }
+    }
+
+    private @Nullable Orphan orphanBefore(Candidate letter) {
+        if (orphans.isEmpty()) return null;
+        Orphan first = orphans.get(secrets.nameOf(Objects.requireNonNull(letter.opened)));
+        return first != null && first.position.compareTo(letter.position) < 0 ? first : null;
     }
 
     private void end(Scan ended) {
@@ -327,6 +337,9 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         letter.replyTo()
                 .flatMap(it -> drop.passes().learn(it, candidate.entry.kind() == DropFormat.PAID))
                 .ifPresent(toWrite::add);
+        if (!orphans.isEmpty())
+            orphans.computeIfPresent(
+                    secrets.nameOf(opened), (_, it) -> it.position.equals(candidate.position) ? null : it);
         if (scan != null) scan.hasTaken = true;
         if (awaited.remove(candidate.position)) scanFrom(candidate.position);
     }

@@ -294,9 +294,11 @@ final class HostCalls implements AutoCloseable {
         return getHighest(id).filter(Entry::isTombstone).isPresent();
     }
 
-    /** Fails unless some host shows it. */
+    /** Fails unless some host shows it. An ack may be answered on its strength, so it is written back. */
     void requireTombstone(RecordId id) throws StorageFailure {
-        if (!showsTombstone(id)) throw failure(Refusal.Reason.UNREACHABLE);
+        List<Entry> tombstone = List.of(
+                getHighest(id).filter(Entry::isTombstone).orElseThrow(() -> failure(Refusal.Reason.UNREACHABLE)));
+        confirm(write(tombstone).answered());
     }
 
     /** Fails unless two of them serve. */

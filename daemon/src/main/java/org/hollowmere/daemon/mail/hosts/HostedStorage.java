@@ -144,20 +144,40 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     }
 
     @Override
+    public List<Position> notOnTwo(List<Position> parcels) throws StorageFailure {
+        var lacking = new ArrayList<Position>();
+        for (int from = 0; from < parcels.size(); from += MAX_RECORDS) {
+            List<RecordId> ids = idsOf(parcels, from);
+            Receipts receipts = hosts.check(ids, HostCalls.NO_CREDENTIAL, false);
+            for (int i = 0; i < ids.size(); i++) {
+                if (!receipts.where(i, it -> it.version() == 0).assurance().isAtLeast(Assurance.CONFIRMED))
+                    lacking.add(parcels.get(from + i));
+            }
+        }
+        return lacking;
+    }
+
+    private List<RecordId> idsOf(List<Position> parcels, int from) {
+        return parcels.stream()
+                .skip(from)
+                .limit(MAX_RECORDS)
+                .map(it -> sealer.id(new Name(Section.PARCELS, it)))
+                .toList();
+    }
+
+    @Override
     public List<Position> notErased(List<Position> parcels) throws StorageFailure {
         var left = new ArrayList<Position>();
         for (int from = 0; from < parcels.size(); from += MAX_RECORDS) {
-            List<RecordId> ids = parcels.stream()
-                    .skip(from)
-                    .limit(MAX_RECORDS)
-                    .map(it -> sealer.id(new Name(Section.PARCELS, it)))
-                    .toList();
+            List<RecordId> ids = idsOf(parcels, from);
             Receipts receipts = hosts.check(ids, HostCalls.NO_CREDENTIAL, false);
             for (int i = 0; i < ids.size(); i++) {
                 int claims = receipts.deleted(i).standings().size();
                 if (claims == 0 || (claims == 1 && !hosts.showsTombstone(ids.get(i)))) left.add(parcels.get(from + i));
             }
         }
+        long floor = left.isEmpty() ? 0 : floor(Section.PARCELS);
+        left.removeIf(it -> it.began() < floor);
         return left;
     }
 

@@ -49,6 +49,8 @@ public final class MailPolicy implements Policy {
     private static final int PINS_PER_MAIL = 3;
 
     private static final long KEPT_FREE_BYTES = 4 << 20;
+    private static final long FREE_FOR_READING_BYTES = 5 << 19;
+    private static final long FREE_FOR_ACKS_BYTES = 1 << 20;
 
     private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
 
@@ -121,18 +123,17 @@ public final class MailPolicy implements Policy {
             throw new Malformed("a letter is not paid for");
     }
 
-    /** Mail that a host with a larger disk has taken may use most of what is kept free, but not the room for an ack's keys. */
+    /** Mail that a host with a larger disk has taken may use some of what is kept free, but not the room for reading it. */
     @Override
     public long leavesFree(Entry entry) {
         if (entry.bytes().length == Revocation.SIZE) return 0;
-        boolean canWait = DropFormat.isOfDrop(entry.bytes())
-                ? DropFormat.isLetter(entry)
-                : entry.kind() == RecordType.SEALED.ordinal()
-                        && (MailFormat.hasPins(entry)
-                                || entry.account()
-                                        .equals(MailFormat.account(
-                                                MailFormat.grantOf(entry).tenant(), true)));
-        return canWait ? KEPT_FREE_BYTES / 4 : 0;
+        if (DropFormat.isOfDrop(entry.bytes())) return DropFormat.isLetter(entry) ? FREE_FOR_READING_BYTES : 0;
+        if (entry.kind() != RecordType.SEALED.ordinal()) return 0;
+        if (MailFormat.hasPins(entry)) return FREE_FOR_ACKS_BYTES;
+        return entry.account()
+                        .equals(MailFormat.account(MailFormat.grantOf(entry).tenant(), true))
+                ? FREE_FOR_READING_BYTES
+                : 0;
     }
 
     @Override
@@ -208,7 +209,7 @@ public final class MailPolicy implements Policy {
                 && !holdings.holding(entry.id()).isAbsent();
         // Mail can be read without pins, so they must leave room for the keys of its acks.
         if (entry.kind() == RecordType.SEALED.ordinal() && MailFormat.hasPins(entry)) {
-            if (holdings.freeDisk() < KEPT_FREE_BYTES / 2) return refuse(Reason.DISK_FULL);
+            if (holdings.freeDisk() < FREE_FOR_ACKS_BYTES) return refuse(Reason.DISK_FULL);
             limit -= limit / 4;
         }
         if (!replaces && isRevoked(grant, holdings) && !windsDown(entry, grant, isMail, holdings))

@@ -1,0 +1,12 @@
+# A file that was sent again could never be finished
+
+    Findings: new
+    Status: fixed
+    Test: MailboxStoriesTest.aResendOfWhatTheHostsStillHaveNeedsNoRoom
+    Found by: a model testing the fixes to stored mail, at 95454d0f
+
+Its reader acknowledged only whole files, and the repeats of its parts filled the quota.
+
+**Cause.** [The first fix for a resend after a loss](resend-after-a-loss-is-swallowed.md) stored every resend of unread mail.
+
+**Fix.** It is confirmed without that if two hosts now sign for the first copy.
