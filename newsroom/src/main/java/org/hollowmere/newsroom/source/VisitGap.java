@@ -1,14 +1,16 @@
 package org.hollowmere.newsroom.source;
 
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.KernelKey;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 
 /**
  * Keeps a source's visits ten minutes apart. Each draws its own cards and guards, so whoever saw one start may see the
@@ -40,12 +42,12 @@ public final class VisitGap {
     /** A source who has chosen not to wait still leaves word for a later run. A private network leaves none. */
     public static VisitGap of(BootstrapOptions joining, RandomDelay beforeCalling) {
         if (joining.isPrivateNetwork())
-            return new VisitGap(Duration.ZERO, in(Optional.empty()), Duration.ZERO, System::nanoTime);
+            return new VisitGap(Duration.ZERO, in(Optional.empty()), Duration.ZERO, Platform.current()::nanoTime);
         return new VisitGap(
                 beforeCalling.equals(RandomDelay.NONE) ? Duration.ZERO : usual(),
                 in(KernelKey.named("recent-run")),
                 KernelKey.ageOfKeyring(),
-                System::nanoTime);
+                Platform.current()::nanoTime);
     }
 
     static Duration usual() {
@@ -62,8 +64,12 @@ public final class VisitGap {
     /** Counts as a visit for as long as the router runs, whether or not anybody answers it. */
     public void onStarted(BooleanSupplier isRunning) {
         mark();
-        Thread.ofPlatform().daemon().start(() -> {
-            for (; isRunning.getAsBoolean(); LockSupport.parkNanos(HEARTBEAT.toNanos())) mark();
+        var _ = Platform.current().start(() -> {
+            try {
+                for (; isRunning.getAsBoolean(); Futures.sleep(HEARTBEAT)) mark();
+            } catch (InterruptedIOException _) {
+                // The program is ending.
+            }
         });
     }
 
