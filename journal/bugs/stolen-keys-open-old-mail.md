@@ -1,7 +1,7 @@
 # A stolen key or disk opens what was kept under it
 
     Findings: K48
-    Status: not a bug
+    Status: open
     Test: none; these are limits of the design, which the threat model states
     Found by: a model reading the documents and the journal, at bac96f4a
 

@@ -1,7 +1,7 @@
 # Strangers who pay can fill their part of a drop, and delay a host's long answers
 
     Findings: K49
-    Status: no fix is possible
+    Status: open
     Test: DropStoriesTest.strangersPayMoreUntilTheirRoomIsFullAndLeaveThatOfCorrespondentsAndOtherDrops, StreamServerTest
     Found by: a model reading the documents and the journal, at bac96f4a
 

@@ -1,7 +1,7 @@
 # Some advice has no default that could replace it
 
     Findings: K53
-    Status: not a bug
+    Status: open
     Test: RoleTest.anAddressWhoseLocationIsSecretKeepsToFourTunnels, SecondRoleTest.aCardWhoseOwnerRunsTheHostCannotTellWhoSentATip
     Found by: a model reading the documents and the journal, at bac96f4a
 

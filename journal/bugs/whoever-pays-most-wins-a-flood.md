@@ -1,7 +1,7 @@
 # Whoever has most work or most subnets wins a flood
 
     Findings: K51
-    Status: not a bug
+    Status: open
     Test: FloodTest, PowDifficultyTest and SyncFloodTest show how far the defences go
     Found by: a model reading the documents and the journal, at bac96f4a
 
