@@ -77,6 +77,9 @@ class Document:
         helper.executeDispatch(frame, ".uno:" + command, "", 0, options(**arguments))
 
     def save(self, file: Path) -> None:
+        if self.model.supportsService("com.sun.star.text.TextDocument"):
+            # A .docx gets the number of pages that Writer last counted, which it does when idle or when asked.
+            _ = self.model.CurrentController.PageCount, self.model.CharacterCount
         self.model.storeAsURL(file.as_uri(), options(FilterName=FILTERS[file.suffix[1:]]))
 
     def sample(self, name: str) -> str:
