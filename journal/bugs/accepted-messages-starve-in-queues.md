@@ -25,6 +25,6 @@ At ca6302b1 none of seven further draws broke the checker's limit of 5%. But in 
 
 A first guess, that unsure floodfills were being asked too often, changed nothing: they were answering *not found*.
 
-**What is left** is 0.6%: mostly destinations whose windows fell to their least after a burst had been accepted.
+**What is left** is 0.6%: apparently most at destinations whose windows fell to their least after a burst had been accepted, by their logs. Ten more draws, at ab84fad5, broke no promise.
 
 **Cost.** Among queues, `not_found` takes longer, and is more often a timeout.

@@ -36,3 +36,39 @@ So were the ten that were read of the real run. They end with the collapse, but 
 - While it recovers, a few lookups say `not_found` of a destination that is online (K39). Presumably its renewals were too late.
 
 In the simulator a restart still misses its 45 s on [one seed in 28](deaths-among-slow-relays-fail-messages.md).
+
+## Measured again, with the breaker
+
+This is 2db40816, in which [messages wait while routers are overloaded](starved-routers-accept-and-time-out.md). The real runs had the same changes on a slightly earlier base. Every seed was new and ran once.
+
+**Sixty real routers,** `starved/busy-cores` on four cores, of which they kept one. The machine was busier than before, so it took four for them to be about half full.
+
+| seed | cores busy before | promises broken | failed | slowest restart, s | packets a second, 60 to 120 s after | builds a second, then |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8311 | 67 to 81% | none | 0 | 23.2 | 3,778 | 1.0 |
+| 8312 | 40 to 76% | none | 0 | 19.6 | 3,633 | 0.8 |
+| 8313 | 43 to 51% | none | 0 | 21.0 | 3,431 | 0.9 |
+| 8311, with no fault | | none | 0 | | 3,801 | 2.4 |
+
+Packets were at worst 1.20 times those of the 30 s before the fault. Builds were up to 2.5 times those, when no tunnel was yet due for renewal, but under half of those with no fault.
+There was no run without the breaker on four cores, so this does not show what it adds. **The worst run** was one of ca6302b1 on two cores, which were full before the fault: all 43 restarts missed, the slowest at 92 s, and 230 messages failed. That was not run again.
+
+**Simulated,** on seeds 8501 to 8520, no promise broke and no message failed from 60 s after the fault. The slowest restart took 38.7 s. From 13 to 389 of about 7,000 messages failed before that.
+Packets were then 3,490 to 4,197 a second. Only `RebuildStormTest`'s own seed was compared with a run without the fault.
+
+**Thirty real routers that stay short of CPU** for 110 s, on one core beside busy loops. The shares are estimated from the numbers of threads.
+
+| busy loops | share of the CPU needed | seed | delivered | refused | timed out | slowest outcome, s | slowest reply, s | no failure from |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 60 | a third | 8402 | 2,301 | 192 | 0 | 38.0 | 55.2 | the CPU's return |
+| 130 | a fifth | 8403 | 1,005 | 1,757 | 100 | 51.0 | 55.0 | 10 s after it |
+
+**Cost,** with 100 simulated routers, before and after. No message failed.
+
+| | p99, ms | packets a second for each router |
+| --- | --- | --- |
+| `everyday`, two seeds | 1,319 and 1,233; 1,311 and 1,247 | 52.6; 52.5 |
+| `storm`, two seeds | 1,406 and 1,349; 1,405 and 1,319 | 71.6; 71.3 |
+| `outage`, one seed | 2,116; 1,993 | 164; 165 |
+
+**Still not done.** Neither 446 nor 40,000 real routers were run again. Each layer still has its own budget for retries. And a starved router still reads stale packets: in the simulator the busiest fell over a minute behind.

@@ -174,3 +174,5 @@ With seed 33001, at ca6302b1 and while tests shared one of its cores, three mail
 
 In both runs the application socket opened after 19 to 22 s, and the first destination was ready after 28 to 35. Publishing, the lookup and the message took 6 to 10 s in the first, and up to 19 in the second.
 So most of the time is a JVM that starts on a small share of a core. The ways to shorten that which are listed above have been tried, and no new one was.
+
+With [the breaker](starved-routers-accept-and-time-out.md), `two-cores` kept every row on seed 83212, and the slowest of eight restarts took 35.7 s. The test still fails, and `one-core` was not run.

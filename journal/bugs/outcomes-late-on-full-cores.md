@@ -63,7 +63,7 @@ So `OutcomeDeadline`, the one owner for streams, drops and sends that wait for r
 | before | 2 | 63.9 | 52.5 |
 | with this and [the breaker](starved-routers-accept-and-time-out.md) | 0 | 49.1 | 54.4 |
 
-The second run had less work, and no long collection, so it shows the margin and not its use.
+The second run had less work, and no long collection, so it shows the margin and not its use. The same is true of [two more runs](collapse-on-full-cores.md#measured-again-with-the-breaker), whose slowest outcomes took 38 and 51 s.
 
 **Cost.** A late router fails messages that would have arrived in their last 10 s. So can whoever floods it until it is late.
 
