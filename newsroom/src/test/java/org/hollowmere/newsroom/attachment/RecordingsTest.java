@@ -11,6 +11,7 @@ import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -165,6 +166,39 @@ class RecordingsTest {
         String stored = "ffprobe -v error -apply_cropping 0 -read_intervals %+#1 -show_entries frame=width ";
         assertThat(shell(folder, stored + "a.mp4")).contains("width=320");
         assertThat(shell(folder, stored + "copy")).contains("width=160");
+    }
+
+    @Test
+    void evenByAFewRowsAtTheTop() throws IOException {
+        clean(
+                FFMPEG + "-f lavfi -i testsrc=s=320x240:d=1 -pix_fmt yuv420p -bsf:v h264_metadata=crop_top=14 a.mp4",
+                "a.mp4",
+                "mp4");
+
+        String crop = " -c copy -bsf:v trace_headers -f null - 2>&1 | grep frame_crop_top";
+        assertThat(shell(folder, "ffmpeg -nostdin -i a.mp4" + crop)).contains("= 7");
+        assertThat(shell(folder, "ffmpeg -nostdin -i copy" + crop)).doesNotContain("= 7");
+    }
+
+    @Test
+    void aVideoWithAMaskIsAskedAbout() throws IOException {
+        byte[] video = made(folder, FFMPEG + "-f lavfi -i testsrc=s=64x64:d=1 -pix_fmt argb -c:v qtrle a.mov", "a.mov");
+
+        assertThat(screen(video).verdict()).isEqualTo(Verdict.HIDDEN_CONTENT);
+    }
+
+    @Test
+    void andSoIsOneThatItsContainerCrops() throws IOException {
+        byte[] video = made(folder, CLIP + "true", "clip.mp4");
+        var cropped = ByteBuffer.allocate(video.length + 40).put(video).putInt(40);
+        cropped.put("clap".getBytes(StandardCharsets.ISO_8859_1))
+                .putInt(8)
+                .putInt(1)
+                .putInt(8)
+                .putInt(1);
+        cropped.putInt(0).putInt(1).putInt(0).putInt(1);
+
+        assertThat(screen(cropped.array()).verdict()).isEqualTo(Verdict.HIDDEN_CONTENT);
     }
 
     @Test

@@ -28,6 +28,8 @@ enum Hidden {
     /** Any other shape or picture that lies, or may lie, over words or a picture. */
     OVERLAID,
     CROPPED,
+    /** What lies under a video's transparent parts. */
+    MASKED,
     /** Of a recording, which players do not play unless they are told to. */
     TRACKS,
     /** The workbook behind a chart, the cache of a pivot table, or an embedded document. */

@@ -42,9 +42,11 @@ final class Recordings {
     private static final Pattern DUMPED = Pattern.compile("\\\\n\\p{XDigit}{8}: ([\\p{XDigit} ]{39})");
     private static final Pattern DISCARDED = Pattern.compile("(?m)^(\\d+),.D");
     private static final Pattern FRAME_SIZE = Pattern.compile("(?m)^(width|height)=(\\d{1,9})$");
+    private static final Pattern LEADING_CROP =
+            Pattern.compile("(frame_crop|conf_win)_(top|left)_offset +[01]+ = [1-9]");
     private static final Pattern CUT_SHORT = Pattern.compile("partial file|File ended prematurely");
     private static final Pattern STRUCTURE =
-            Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration");
+            Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration|alpha_mode");
     private static final Set<String> STILLS = Set.of("mjpeg", "png", "bmp", "gif", "tiff", "webp");
 
     /** An encoder of sound begins with a few packets that are not played. */
@@ -112,6 +114,15 @@ final class Recordings {
                     && get("nb_frames").matches("\\d+");
         }
 
+        boolean hasAlpha() {
+            return get("pix_fmt").matches("(yuva|ayuv|gbrap|ya\\d|rgba|bgra|argb|abgr).*")
+                    || (get("tags.alpha_mode") + get("tags.ALPHA_MODE")).contains("1");
+        }
+
+        int size(String side) {
+            return Integer.parseInt(get(side));
+        }
+
         boolean hasPlainHeader() {
             return CodecHeaders.isPlain(codec(), header());
         }
@@ -140,6 +151,12 @@ final class Recordings {
         // A screen recorder may keep the microphone in a second track, and players play only one of each kind.
         if (kept.stream().map(Track::isSound).distinct().count() < kept.size()
                 || kept.stream().anyMatch(Track::isSwitchedOff)) cleaning.ask(Hidden.TRACKS, "");
+        for (Track track : kept) {
+            if (!track.isPicture()) continue;
+            if (track.hasAlpha()) cleaning.ask(Hidden.MASKED, "");
+            if (ContainerCrop.cutsInto(original, track.size("width"), track.size("height")))
+                cleaning.ask(Hidden.CROPPED, "");
+        }
         Container container = containerFor(file.ending(), kept);
         Path copy = cleaning.scratch.newName("");
         Set<Track> copied = copiedOf(kept, container, original, cleaning.scratch);
@@ -187,11 +204,25 @@ final class Recordings {
         command.addAll(List.of("-select_streams", "" + track.index, "-show_entries", "frame=width,height"));
         command.addAll(ONLY_THIS_FILE);
         command.add(file.toString());
-        return FRAME_SIZE
+        int cut = FRAME_SIZE
                 .matcher(scratch.run(command))
                 .results()
-                .anyMatch(stored -> Integer.parseInt(stored.group(2)) - Integer.parseInt(track.get(stored.group(1)))
-                        > MAX_PADDING_PIXELS);
+                .mapToInt(stored -> Integer.parseInt(stored.group(2)) - track.size(stored.group(1)))
+                .max()
+                .orElse(0);
+        return cut > MAX_PADDING_PIXELS || (cut > 0 && isCutAtTopOrLeft(track, file, scratch));
+    }
+
+    /** Padding is only ever at the bottom and the right. */
+    private static boolean isCutAtTopOrLeft(Track track, Path file, Scratch scratch) throws IOException {
+        String units = PICTURE_UNITS.get(track.codec());
+        if (units == null) return false;
+        var command = new ArrayList<>(List.of("ffmpeg", "-nostdin"));
+        command.addAll(ONLY_THIS_FILE);
+        command.set(command.indexOf("error"), "info");
+        command.addAll(List.of("-i", file.toString(), "-map", "0:" + track.index, "-c", "copy", "-frames:v", "1"));
+        command.addAll(List.of("-bsf:v", "filter_units=pass_types=" + units + ",trace_headers", "-f", "null", "-"));
+        return LEADING_CROP.matcher(scratch.run(command)).find();
     }
 
     private static boolean losesAll(List<Track> all, List<Track> kept, Predicate<Track> kind) {
