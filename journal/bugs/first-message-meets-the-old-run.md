@@ -12,7 +12,7 @@
 No promise is broken, since promise 3 allows that record and the failure is explicit.
 
 **Fix.** A lookup asks two floodfills, and took the first record that came. With eight subnets of floodfills or fewer, and within a minute of a failure, a first lookup now hears both and takes the newer.
-On six other seeds, the first message failed in 5 of 54 cases before, and in none after. The test asks for the first message again.
+On six other seeds, the first message failed in 5 of 54 cases before, and in none after. That draft also waited after a start; without that, 27 cases on three seeds pass. The test asks for the first message again.
 
 **Limit.** If both replicas have the old record, the result is as before, and promise 3 allows that. Only sending no data before the peer has answered would rule it out, at a round trip for every stream.
 

@@ -15,7 +15,7 @@ With `--up-kbit 1000`, about 90 were let in and none timed out. That breaks prom
 3. There, one train now and then showed no spread, and raised the estimate to 2,200 for a second. Why it showed none was not traced.
 
 **Fix.** The line is checked again whenever reservations have grown by a quarter. Once it has been found narrow, tunnels are accepted by 95% of what was measured, and one train cannot raise that.
-With the first part, the real case went from 144 timeouts of 178 to 19 of 120, and no relay had over 122 tunnels. A steady user beside the crowd went from 22 messages of 101 to all. That is one run each.
+With the first part, the real case went from 144 timeouts of 178 to 19 of 120, and no relay had over 122 tunnels. A steady user beside the crowd went from 22 messages of 101 to all. With both parts, at 331d3759, 2 of 92 timed out. That is one run each.
 The simulated test passes on eight seeds.
 
 **What failed.** Accepting few tunnels until the first check gained nothing, since that comes within a second. Counting what the line had carried in its best 200 ms left it a tenth too high.

@@ -17,4 +17,5 @@ None loses anything or gives a wrong answer. Only the last has a test. The cures
 
 **Cured for destinations without a mailbox.** There too fourteen stuck readers made all other long messages fail with `peer_full`, and for good, since a line that is begun was never pushed out.
 A connection that has read nothing for 10 s now makes way for any that is reading. Its begun line ends as `withdrawn`, and that stream fails with `peer_full`.
+On real processes with a heap of 448 MiB, a fifteenth application's message failed before, and is now delivered.
 The old test's readers had had no time to read, so it could not tell stuck ones from busy ones. Its replacement has them stop in mid-line.

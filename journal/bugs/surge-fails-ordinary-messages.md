@@ -71,11 +71,12 @@ The plain address on the same router had a message after 9 s. It was also the on
 | --- | --- | --- |
 | ca6302b1, seed 33001, on three cores that tests shared | **420 of 3,209** | 28.6 |
 | f52090fb, seed 33002, on three cores of its own | **56 of 2,815** | 31.3 |
+| 331d3759, seed 33005, on four cores of its own | **133 of 2,813** | 25.9 |
 
 No other rule broke. In the second, the two streams that were traced were bursts of 30 to mailboxes. Plain addresses took 1 to 7 s in the median, and mailboxes mostly 10 to 35.
 A stream's batches go to the hosts one at a time, and each 12 kB took 12 to over 27 s, so the third missed its deadline. The ends' lines were about 90% full.
 
-The crowd had about 140 kB/s of long messages accepted in its first 20 s, half of which timed out, and few after 40 s. One of the two streams began at 75 s. So what then fills the lines is
+The crowd had about 140 kB/s of long messages accepted in its first 20 s, half of which timed out, and few after 40 s. One of the two streams began at 75 s. So what then fills the lines is probably
 the upkeep of seventy more destinations, and retries for the restarted ones.
 
 **Tried:** in its first 30 s, a destination has only one long message under way. In virtual time, on lines of 900 or 1,000 kbit/s, four seeds:
