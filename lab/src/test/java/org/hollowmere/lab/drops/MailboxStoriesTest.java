@@ -26,6 +26,7 @@ import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed stories of a mailbox with hosts, in virtual time. The {@link MailModel} judges them too. */
 @Tag("slow")
@@ -397,6 +398,58 @@ class MailboxStoriesTest {
 
             assertThat(opened().readAll(token).shown).isEmpty();
         });
+    }
+
+    @Test
+    void whatHostsCouldNotGiveBackIsNotShownAfterItsAckInTheFile() throws Exception {
+        tell(() -> {
+            MailRouter router = emptiedAfterHalfAMove();
+
+            router.open(new Placement.Hosts(token));
+            world.await("the open", router::isIdle);
+            router.grant(100);
+            world.sleep(60);
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(SimDisk.PLENTY));
+            world.sleep(60);
+
+            assertThat(router.readAll(token).shown).isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/half-moved-mail-comes-again.md")
+    void norAtAnotherRouter() throws Exception {
+        tell(() -> {
+            emptiedAfterHalfAMove().machine.kill();
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(SimDisk.PLENTY));
+            world.sleep(60);
+
+            assertThat(opened().readAll(token).shown).isEmpty();
+        });
+    }
+
+    /** The hosts' disks fill as its second long message is on its way, and stay full. */
+    private MailRouter emptiedAfterHalfAMove() throws Exception {
+        var router = new MailRouter(world, model, keys);
+        router.open(Placement.ONE_COPY);
+        world.await("the mailbox", router::hasReader);
+        for (int i = 0; i < 3; i++, world.sleep(1)) send(streamTo(router), "m" + i, "", 300_000);
+        var longWrites = new AtomicLong();
+        world.observer = (_, request) -> {
+            if (request.length > 300_000 && longWrites.incrementAndGet() == 4)
+                world.hosts.forEach(it -> it.machine.disk().setFreeSpace(0));
+        };
+        router.open(new Placement.Hosts(token));
+        world.await("the refusal", router::isIdle);
+        router.open(Placement.AS_BEFORE);
+        world.await("the file", router::hasReader);
+        router.grant(100);
+        world.sleep(5);
+        assertThat(router.hasFile()).isTrue();
+        assertThat(router.connection().shown).hasSize(3).allSatisfy(router::ack);
+        router.delete(null);
+        world.await("the deletion", router::isIdle);
+        return router;
     }
 
     private void tell(World.Work story) throws Exception {

@@ -121,13 +121,14 @@ public final class Move {
         }
     }
 
-    /** For a file that was emptied after a move was abandoned: erases what had moved. False if the hosts refuse that. */
+    /** For a file that was emptied after a move was abandoned: erases what had moved. False if its token is revoked. */
     public static boolean eraseRead(Storage file, Hosts hosts) throws StorageFailure {
         try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
-            return MailStore.unlessRefused(() -> {
-                new Move(hosts, scratch).repeatAcks(file, hosts.floor(Section.PARCELS));
-                return true;
-            });
+            new Move(hosts, scratch).repeatAcks(file, hosts.floor(Section.PARCELS));
+            return true;
+        } catch (StorageFailure e) {
+            if (e.kind() != StorageFailure.Kind.REVOKED) throw e;
+            return false;
         }
     }
 
