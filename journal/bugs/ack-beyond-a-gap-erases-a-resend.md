@@ -12,4 +12,4 @@ A keyed letter was pinned for a reader that never took it, and expired. A later 
 **Fix.** An ack names an expired letter only by its own `seq`.
 
 **Cost.** A reader that was shown the letter, and acknowledges a later one only after it has expired, is shown the resend, as the socket's page says. The two acks are the same request, so the search's model now allows that too. So it does after the letter's own ack, once its key's 32 days are over (seed 120401).
-Detaching the letter at each gap would spare some of those repeats, for a listing of the keys each time. It was not built.
+Detaching the letter at each gap would spare some of those repeats, for a listing of the keys each time. It was not built, so [the repeat is open](late-ack-leaves-a-resend.md).

@@ -2,7 +2,7 @@
 
     Findings: W23, K57
     Status: open
-    Test: SlowLineTest.beyondFiveItStillComesBack, SlowLineTest.andInTimeIfARoundTripTakesNearlyEightSeconds (expected to fail)
+    Test: SlowLineTest.beyondFiveItStillComesBack, SlowLineTest.andIfARoundTripTakesOverFiveSeconds (expected to fail)
     Found by: a model reading the changed tests, at 0bc6f9fe
 
 **How it showed.** With 5.2 s added to its line, a restarted relay's destination was never reached.

@@ -46,10 +46,12 @@ class SlowLineTest {
         assertReachedAfterRestart(6_000, 120);
     }
 
+    /** The first passes on some draws, and the last on none. */
     @Test
     @ExpectedToFail("journal/bugs/round-trips-over-five-seconds.md")
-    void andInTimeIfARoundTripTakesNearlyEightSeconds() throws Refused {
-        assertReachedAfterRestart(7_800);
+    void andIfARoundTripTakesOverFiveSeconds() throws Refused {
+        assertReachedAfterRestart(5_200);
+        new SlowLineTest().assertReachedAfterRestart(7_800);
     }
 
     private void assertReachedAfterRestart(int delayMillis) throws Refused {

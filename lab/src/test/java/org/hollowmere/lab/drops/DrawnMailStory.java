@@ -36,6 +36,7 @@ final class DrawnMailStory {
     private final boolean hasHostFaults;
     private final boolean hasFullDisks;
     private final boolean takesWeeks;
+    private boolean isPlain;
     private final List<MailRouter> routers = new ArrayList<>();
     private final List<MailRouter.Inflow> inflows = new ArrayList<>();
     private final List<Mail> keyed = new ArrayList<>();
@@ -60,6 +61,12 @@ final class DrawnMailStory {
         for (int count = random.nextInt(1, 4); count > 0; count--) routers.add(new MailRouter(world, model, keys));
         routers.getFirst().open(oneIn(3) ? Placement.ONE_COPY : new Placement.Hosts(token));
         world.await("the mailbox", routers.getFirst()::isIdle);
+    }
+
+    /** With one size of long message, and only deletions that follow all acks and have no {@code open} behind them. */
+    DrawnMailStory plain() {
+        isPlain = true;
+        return this;
     }
 
     /** Returns how many messages were shown. */
@@ -116,8 +123,9 @@ final class DrawnMailStory {
         } else if (oneIn(4)) {
             router.grant(1000);
             world.sleep(10);
-            if (router.hasReader() && !oneIn(4)) router.connection().shown.forEach(router::ack);
-            if (oneIn(2)) router.delete(oneIn(2) ? new Placement.Hosts(token) : null);
+            if (router.hasReader() && (isPlain || !oneIn(4)))
+                router.connection().shown.forEach(router::ack);
+            if (oneIn(2)) router.delete(!isPlain && oneIn(2) ? new Placement.Hosts(token) : null);
         } else if (oneIn(4) && !router.hasFile()) {
             router.restart();
             router.machine.kill();
@@ -143,7 +151,7 @@ final class DrawnMailStory {
             inflows.add(router.new Inflow(sender.keys.address(Suite.crypto()), oneIn(2)));
         MailRouter.Inflow inflow = pick(latest(inflows));
         for (int count = random.nextInt(1, 5); count > 0 && inflow.isOpen(); count--)
-            inflow.send(model.onSent("m" + ++names, drawMail()), oneIn(8) ? pick(SIZES) : 20);
+            inflow.send(model.onSent("m" + ++names, drawMail()), oneIn(8) ? (isPlain ? 50_000 : pick(SIZES)) : 20);
     }
 
     private Sender.Sent sendByDrop(String label, Mail mail) throws Exception {

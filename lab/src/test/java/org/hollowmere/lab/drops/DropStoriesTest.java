@@ -48,6 +48,7 @@ import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops in virtual time, with real hosts, senders and owners. A round trip takes 0.6 to 1.2 s. */
 @org.junit.jupiter.api.Tag("slow")
@@ -498,6 +499,28 @@ class DropStoriesTest {
             owner.ack(owner.read.get(owner.texts().indexOf("first/1")));
 
             assertThat(owner.onAnotherMachine().readAll()).containsExactly("again/0");
+        });
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/late-ack-leaves-a-resend.md")
+    void aLateAckOfAllThatWasShownAlsoCoversTheResendOfWhatHasExpired() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("first", owner.address(), 0, "key");
+            world.skipDays(5);
+            sender.sendAndWait("first", owner.address());
+            sender.sendAndWait("again", owner.address(), 0, "key");
+            assertThat(owner.readAll()).containsExactly("first/0", "first/1");
+            var last = owner.read.getLast();
+            owner.goAway();
+            world.skipDays(26);
+            owner = owner.onAnotherMachine();
+
+            owner.ack(last);
+
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
         });
     }
 

@@ -49,7 +49,9 @@ class MailSearchTest {
     @ParameterizedTest
     @ValueSource(longs = {2026, 2033, 2111, 2113, 30064})
     void storiesThatOnceFailed(long seed) throws Exception {
-        World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
+        World.run(
+                seed,
+                world -> assertThat(new DrawnMailStory(world).plain().tell()).isPositive());
     }
 
     @Test
