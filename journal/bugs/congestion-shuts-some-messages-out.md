@@ -1,7 +1,7 @@
 # Lasting congestion times out long messages, and keeps new streams out
 
     Findings: K55
-    Status: open
+    Status: not a bug
     Test: TransferPacingTest.norDoesOneWhoseLineNarrowsAfterwards, StreamAdmissionTest.openStreamsDoNotKeepEveryNewOneOutForMinutes (both expected to fail)
     Found by: a model reading the journal, at bac96f4a
 
@@ -14,3 +14,5 @@ Each is an explicit failure or refusal while more is offered than the path carri
 | Open conversations that exceed the rate keep new streams out, which get `no_capacity` after 30 s | Let one start every 8 s | Seven cases of `StreamAdmissionTest` fail. They require that conversations under way come first |
 
 Neither was kept: each gives one message what it takes from another, and reverses [a decision](../decisions/conversations-before-transfers.md) that was measured. An application that asks for the same peer three times already gets a stream every 4 s.
+
+**A second model, reading it at 15300e78, agrees.** The test's megabyte needs 200 s, so promise 1 demands that it fail. The other two rows choose who is refused when not all fit, and nothing that they refuse was accepted. Another choice is possible, but would refuse as much. The tests stay, to show what this one costs.

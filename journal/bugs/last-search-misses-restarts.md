@@ -30,3 +30,6 @@ At 42c14851 all 60 draws passed, and so did 90 more. The miss was not traced, so
 In the second, relays refuse as promise 5 demands, and a tunnel needs three of the four. Trying the other guard sooner might save some seconds, and was not tried.
 
 The third has no safe cure. Where no majority agrees on the time, a router that picked one could hand over late messages and accept old leases, against promises 1 and 3. `RestartAmongWrongClocksTest` shows it, and that two wrong clocks of ten do no harm.
+
+**A second model, reading it at 15300e78, agrees about the third.** The restarted router hears what it would hear if a few liars had the odd clocks, so it may not pick a side. If routers whose clocks had just stepped gave no vote, fewer liars would be a majority, and clocks that were wrong from the start would still do it.
+The first is not traced, and the second has a cure left to try: the other guard, after a few refusals.

@@ -1,7 +1,7 @@
 # An overloaded sender uses under three quarters of very narrow gateways
 
     Findings: K90
-    Status: open
+    Status: not a bug
     Test: LoadTest.norOnAnySeedAtTheNarrowestGateways
     Found by: a sweep of seeds, after bac96f4a
 
@@ -30,4 +30,7 @@ A slight cut to 93% in place of 85% changed nothing. None passes every seed, and
 A session init is a burst of several, so every try is told "busy" by an idle gateway, and the sender rests as it would in a crowd.
 
 A real gateway takes 40 datagrams within its reservation, and beyond that 700 ms of each source's. With 700 ms the same thirty seeds get 92 to 98%, and no message fails (`norOnThoseSeedsIfTheyQueueAsLongAsARealGateway`).
-So it probably does not occur with real gateways. It stays open until a second reader agrees.
+So it probably does not occur with real gateways.
+
+**A second model, reading it at 15300e78, agrees.** `GatewayHop.offer` takes a burst of 40 whatever its queue, and `mayBorrow` has the 700 ms. So an idle gateway refuses no session init, and the fixture's does.
+The new test has the same seeds, load and limit, and still leaves out that burst. Neither model ran real gateways at that rate. The old test stays, as a record of the fixture's case.

@@ -1,7 +1,7 @@
 # An address on the other side of a long partition is `not_found`
 
     Findings: K39
-    Status: open
+    Status: no fix is possible
     Test: FalseDenialTest.norOnTheLargerSideOfOne (expected to fail)
     Found by: a model reading the documents and the journal, at bac96f4a
 
@@ -21,3 +21,5 @@ The second was not built.
 That ends when the table has grown past half again, by promotion too, when the floodfill restarts, or after a day. The cost is the first row's, for that day.
 
 **What is left is the larger side.** There, an owner that is cut off with some floodfills cannot be told from one that died with them, by the argument above. A lone owner whose line is down is the same case, and `not_found` is what users expect of that.
+
+**A second model, reading it at 15300e78, agrees.** The larger side gets the same packets whether the owner is cut off or dead. Any rule that is right here never says `not_found`. The answer also claims only what floodfills say, and its outcome, `not_delivered`, is true.

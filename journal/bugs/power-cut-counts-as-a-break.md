@@ -1,7 +1,7 @@
 # Readers can be warned of a loss that did not happen
 
     Findings: K41
-    Status: open
+    Status: no fix is possible
     Test: RegressionStoriesTest.aSharedPowerCutWarnsNobodyOfALoss
     Found by: a model reading the project's documents and journal, at bac96f4a
 
@@ -23,3 +23,5 @@ The warning says "may", and the guide says that nothing is missing if no two dis
 
 **What is mended.** A hostile host that answered alone could say that it had restarted. The source was then promised that the tip would be held back, and was not advised to stay away if in danger.
 That warning now names the risk and gives the same advice as the other: `aLoneHostThatHasRestartedGetsTheSourceNoMilderWarning`.
+
+**A third model, reading it at 15300e78, also agrees.** The two histories leave the same state on every host, and the one with a loss must warn. Only a counter that no snapshot takes back could tell them apart, and a rented host has none that can be trusted.

@@ -24,3 +24,5 @@ Beyond 8 s a router still cannot join. A signature is good for 24 s and is renew
 
 **Two more effects of slow lines,** by reading, cost speed and fail nothing. A line whose round trips stay over 1.15 s [counts as late](../decisions/lateness.md), so its timeouts stay stretched.
 A router without a wide guard [stays at about 2.8 MB/s](../decisions/fast-transfers.md): drawing another guard for speed would let a peer that sends much have guards drawn.
+
+**A second model, reading it at 15300e78, agrees that no fix covers every line.** But the line that was reported misses by at most 4 s, which is less than one of its round trips. So saving that the line is slow may cure that case, and is left to try.

@@ -33,3 +33,6 @@ as does an A' that has caught up but has yet to mark its disk when it is asked.
 **The first two stay open.** Each needs two seats with two machines, so that two pairs serve with no machine in common. Each pair gets exactly the packets of a healthy group whose third host is down, which must confirm.
 
 A superseded host that is a former is copied from once it is reached. An older twin is not, so what it alone has is lost with it.
+
+**A second model, reading it at 15300e78, agrees that the first two have no fix.** A pair that can hear nothing else must serve, and has nothing to warn of.
+But the cure of the third still rests on clocks, and has the two gaps named above. The table's first option needs no clock, and lost only for its new field, though the wire protocol may change. That is left to try.

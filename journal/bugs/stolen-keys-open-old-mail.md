@@ -1,11 +1,11 @@
 # A stolen key or disk opens what was kept under it
 
     Findings: K48
-    Status: open
+    Status: not a bug
     Test: none; these are limits of the design, which the threat model states
     Found by: a model reading the documents and the journal, at bac96f4a
 
-The argument is for a second reader to check. No promise covers these, and each cure is a new feature or gives up something that is promised.
+No promise covers these, and each cure is a new feature or gives up something that is promised.
 
 | limit | why no default can mend it | the feature that would |
 | --- | --- | --- |
@@ -16,3 +16,5 @@ The argument is for a second reader to check. No promise covers these, and each 
 | The file `roster` opens hosts that wait for lost disks | It is how `newsroom publish` shows its right on a machine without the root key. Readers are warned when it is used so | A separate order that the root key signs, offline |
 
 [Exported keys](secrets-in-arguments-and-exports.md) needed no such feature, and now get a passphrase.
+
+**A second model, reading it at 15300e78, agrees that these are limits, and not bugs.** Each needs a stolen key or disk, and breaks no promise. That is not to say that nothing can be done: each feature in the table would work, at its cost.

@@ -35,3 +35,5 @@ That host looks the same with its own disk as with an old one, so that story and
 | Seal each slot again to the silent hosts, which open it only for present journalists | Ben would then need the honest host. But the tip is unreadable until that host is back, and for good if it is replaced, though its source was told that it is on a disk |
 
 An invitation that is made after the removal does prevent it, since no older roster is believed. The [warning](power-cut-counts-as-a-break.md) now says what such a host could do.
+
+**Another model, reading it at 15300e78, agrees that refusing is the only cure.** It does work, so this stays open for as long as `--send-unchecked` can send on one host's word.

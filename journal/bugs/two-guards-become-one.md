@@ -21,3 +21,5 @@ So it was not kept. A router cannot tell that guard from an unlucky one. Whateve
 
 **Also open: a floodfill whose line has narrowed drops forwarded lookups without a word.** It sheds them because a reply would queue for over a second, and a "busy" would wait in the same queue.
 By then the client has asked another. That is from reading; it was not built, and has no test.
+
+**A second model, reading it at 15300e78, agrees about the guards.** To use the failing guard again is just what a hostile one wants, and time is the lesser loss. The floodfill's half is not settled: a short "busy" could go ahead of the queued replies, within a small budget. That is left to try.

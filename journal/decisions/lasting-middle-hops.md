@@ -18,3 +18,5 @@ Only relays from the destination's own sample join, since a floodfill can mark t
 - A guard that knows an address's middle hops, from being its gateway too, can recognise it without a probe. It could already [confirm one in two or three](../../docs/threats/relays.md#the-guard-that-kills-tunnels).
 
 [No bound follows](../bugs/middle-hops-are-unbounded.md).
+
+**A second model, reading it at 15300e78, agrees with the design, and that it gives no bound.** One thing is left to try. While fewer than four members work, `candidates` offers none, so every build draws anew until one has worked. Using the other three meanwhile would give an attacker fewer draws for each that he knocks out.
