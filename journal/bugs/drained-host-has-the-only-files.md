@@ -13,4 +13,6 @@ In virtual time, a former that came back after the loss was accepted lost the le
 **Fix.** A copier that has both declined an expired record and stored an overdue one compares again at once, with any peer.
 A lack counts against a former only if the last break was over two days before its successor was signed, and that successor names no other. The two days are for the operator's clock.
 
-**What it costs.** One more comparison. Otherwise only a present journalist's fetch mark keeps a stale former from bringing back a deleted tip past its date. That includes formers of bac96f4a, whose successors have no date.
+The first commit never noted the declined record, and its story passed, since it looked only for a warning. It now requires the file.
+
+**What it costs.** One more comparison. Otherwise only [a fetch mark](former-host-revives-a-deleted-tip.md) keeps a stale former from bringing back a deleted tip past its date. That includes formers of bac96f4a, whose successors have no date.

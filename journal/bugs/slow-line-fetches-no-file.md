@@ -21,3 +21,5 @@
 **What is left.** In those 90 s the line's queue stood at 14 s. That was not traced. Earlier in the run, up to three fragments in four were repeats, so the streams' timers are the suspect.
 
 **What it costs.** By reading, one more round trip each time that a download begins or changes hosts. It was not timed. A hostile host that sends a trickle holds a download for a minute, and not for 10 s.
+
+**Run again** after [the transfers' fix](transfers-leave-a-slow-line-idle.md), once, with the queue of 1,000 packets: `desk list` had all 2.3 MB after 240 s, and the line had carried 4.0 MB. No chunk took over 45 s.

@@ -120,7 +120,11 @@ final class StoryRun {
             case Step.Junk(int letters) -> world.stranger.sendJunk(letters);
             case Step.BackUp(int number) -> {
                 SimHost host = World.pick(world.hosts, number);
-                world.log.note(host.machine.name(), "is backed up");
+                world.log.note(
+                        host.machine.name(),
+                        "is backed up, with "
+                                + world.truth.all(mail -> mail.letters.stream()
+                                        .anyMatch(host.contents().whole()::contains)));
                 host.backUp();
             }
             case Step.Begin(int slot, Fault fault) -> faults.begin(slot, fault);

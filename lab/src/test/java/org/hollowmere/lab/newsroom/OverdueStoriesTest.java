@@ -53,9 +53,116 @@ class OverdueStoriesTest {
         assertThat(log.lines()).anyMatch(line -> line.contains("Roster 4 is on hosts [1, 2]"));
     }
 
+    @Test
+    void aHostThatHearsOfARemovalAfterATipsDateCopiesItBack() throws Exception {
+        Log log = play(
+                new Step.Tip(0, 1000, 1, 0),
+                DONE,
+                new Step.Fetch(0, 1),
+                DONE,
+                SETTLE,
+                new Step.Skip(31 * 24 - 1),
+                SETTLE,
+                new Begin(0, new Fault.Partition(1, true, true, false)),
+                new Step.Dismiss(0),
+                DONE,
+                new Step.Skip(1),
+                SETTLE,
+                new End(0),
+                SETTLE,
+                SETTLE,
+                new Begin(0, new Fault.Kill(0)));
+        assertThat(log.lines()).anyMatch(line -> line.matches(".* Ben +has the file of tip 0"));
+    }
+
+    @Test
+    void aReplacedHostRevivesNoDeletedTipAfterAPowerCut() throws Exception {
+        Log log = play(
+                3,
+                new Step.Tip(0, 0, 1, 0),
+                DONE,
+                SETTLE,
+                new Begin(0, new Fault.Pause(2)),
+                new Step.ChangeHosts(2),
+                DONE,
+                SETTLE,
+                new Begin(1, new Fault.PowerCut(0)),
+                new Begin(2, new Fault.PowerCut(1)),
+                new End(1),
+                new End(2),
+                SETTLE,
+                new Step.Fetch(0, 1),
+                DONE,
+                new Step.DeleteThread(0, 0),
+                DONE,
+                new Step.Dismiss(0),
+                DONE,
+                new Step.Skip(45 * 24),
+                SETTLE);
+        assertThat(log.lines()).anyMatch(line -> line.matches(".* Ben +sees .tip 1."));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHostThatIsFullWhenATipIsFetchedErasesItAtItsDate(boolean isDown) throws Exception {
+        Log log = play(
+                3,
+                new Step.Tip(0, 0, 1, 0),
+                DONE,
+                SETTLE,
+                new Begin(0, new Fault.FullDisk(2, 7)),
+                isDown ? new Begin(1, new Fault.Kill(2)) : DONE,
+                new Step.Fetch(0, 1),
+                DONE,
+                new Step.Skip(33 * 24),
+                SETTLE,
+                new Step.Fetch(0, 1),
+                DONE,
+                new End(1),
+                SETTLE,
+                SETTLE,
+                SETTLE,
+                new Step.BackUp(2));
+        assertThat(log.lines()).anyMatch(line -> line.endsWith("is backed up, with []"));
+    }
+
+    @Test
+    void aThirdHostThatTheFolderNeverSawGivesItsOverdueFileAfterALoss() throws Exception {
+        Log log = play(
+                new Step.Tip(0, 1000, 1, 0),
+                DONE,
+                new Begin(0, new Fault.Partition(0, false, true, false)),
+                new Begin(1, new Fault.Partition(1, false, true, false)),
+                new Step.ChangeHosts(0),
+                new Wait(1),
+                new Begin(2, new Fault.Partition(2, false, true, false)),
+                DONE,
+                DONE,
+                SETTLE,
+                new Step.Skip(33 * 24),
+                SETTLE,
+                new Begin(2, new Fault.Kill(2)),
+                new Begin(0, new Fault.EmptyDisk(0)),
+                new Begin(1, new Fault.EmptyDisk(1)),
+                new Step.Publish(true),
+                DONE,
+                DONE,
+                SETTLE,
+                new End(2),
+                SETTLE,
+                new Begin(2, new Fault.Kill(2)));
+        assertThat(log.lines())
+                .anyMatch(line -> line.contains("is on hosts [1, 2]. Host 3 has not started"))
+                .anyMatch(line -> line.endsWith("has the file of tip 0"));
+    }
+
     private static Log play(Step... steps) throws Exception {
+        return play(2, steps);
+    }
+
+    private static Log play(int hosts, Step... steps) throws Exception {
         var line = new SimNetwork.Line(Duration.ofMillis(10), 1_000_000);
-        Log log = StoryRun.run(new Story(Seeds.of(1), 2, 2, 1, 30, line, List.of(), List.of(steps)));
+        Log log = StoryRun.run(new Story(Seeds.of(1), hosts, 2, 1, 30, line, List.of(), List.of(steps)));
         assertThat(log.findings()).as(String.join("\n", log.lines())).isEmpty();
         return log;
     }

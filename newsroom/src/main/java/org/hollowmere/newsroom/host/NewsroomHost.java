@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.upgrade.OldDirectory;
@@ -56,6 +57,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     // These belong to the task that watches.
     private Map<Integer, Integer> unfetched = Map.of();
     private @Nullable Grounds swept;
+    private List<JournalistId> lastDismissed = List.of();
     private boolean sweepFailed;
 
     /** Quick at any size. It fails if the folder is another newsroom's or another version's. */
@@ -144,6 +146,11 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         HostStatus health = store.status();
         warnings.update(store, health, policy, today, sweepFailed);
         if (hasChanged.getAndSet(false)) unfetched = policy.unfetched().count(store);
+        // A removal makes letters unfetched again. This host may have erased one that another has kept.
+        List<JournalistId> dismissed =
+                policy.roster().map(Roster::dismissedKeys).orElse(List.of());
+        if (!dismissed.equals(lastDismissed)) store.compareAgain();
+        lastDismissed = dismissed;
         status = Optional.of(describe(health.percentFull(), today));
         var grounds = new Grounds(
                 today.earliest(),

@@ -170,10 +170,10 @@ public final class NewsroomPolicy implements Policy {
         return entry.kind() == Kind.FETCHED.ordinal();
     }
 
-    /** Only the root key signs these few bytes, and a release among them is what makes room. */
+    /** No stranger can sign these few bytes, and a release or a fetch mark is what makes room. */
     @Override
     public boolean mayUseReserve(Entry entry) {
-        return entry.kind() == Kind.ROSTER_ENTRY.ordinal();
+        return entry.kind() == Kind.ROSTER_ENTRY.ordinal() || isTrace(entry);
     }
 
     @Override

@@ -98,7 +98,16 @@ public final class Shelf implements Closeable {
 
     /** Whether it served at a time when the group had this record. The disk is then not too old to have had it. */
     public boolean hasServedSince(RecordId overdue) throws IOException {
-        return use(open -> policy.hasTraceOf(overdue, open, servedUpTo));
+        return hasServedSince(overdue, 0);
+    }
+
+    /** The same, with the traces up to a position at which the log ended while this run served. */
+    public boolean hasServedSince(RecordId overdue, long alsoUpTo) throws IOException {
+        return use(open -> policy.hasTraceOf(overdue, open, Math.max(servedUpTo, alsoUpTo)));
+    }
+
+    public long endOfLog() throws IOException {
+        return use(open -> open.end().position());
     }
 
     public boolean isOpen() {

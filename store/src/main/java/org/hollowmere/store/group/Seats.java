@@ -125,7 +125,7 @@ public record Seats(View held, List<Seating> pending, int lastNumber) {
         Address host = seed.address(Suite.crypto());
         boolean followsSeizure = pending.stream()
                 .anyMatch(it -> it.seat() == seat
-                        && ((it.rank() > 0 && it.formers().isEmpty())
+                        && ((it.rank() > 0 && it.formers().isEmpty() && isHeld(it))
                                 || it.formers().contains(it.host())));
         // A newcomer may not have copied from its own predecessors yet.
         Stream<Address> predecessors = Stream.concat(

@@ -93,6 +93,10 @@ final class Copier implements AutoCloseable {
     private Optional<View> servedIn = Optional.empty();
 
     private long comparedAt;
+    private final AtomicBoolean isComparisonDue = new AtomicBoolean();
+
+    /** Where this host's log ended when the comparison began, if it served. A later trace may have overtaken its record. */
+    private volatile long tracedUpTo;
 
     /** Whether an overdue record was left, because the peer had yet to serve. */
     private volatile boolean hasLeftOverdue;
@@ -123,6 +127,11 @@ final class Copier implements AutoCloseable {
 
     void wake() {
         due.raise();
+    }
+
+    void compareAgain() {
+        isComparisonDue.set(true);
+        wake();
     }
 
     void onAwaited() {
@@ -201,6 +210,7 @@ final class Copier implements AutoCloseable {
         Seat.Round round = host.seat.round();
         boolean isAwaited = host.seat.awaits(address);
         if (hasNews.getAndSet(false)) peer.tell(new Request.Hello(true));
+        if (isComparisonDue.getAndSet(false)) copied = Place.START;
         if (copied.equals(Place.START) || Futures.hasPassed(COMPARE_AGAIN, comparedAt)) compare();
         Standing standing = follow();
         if (hasLeftOverdue && standing.state() == Standing.State.SERVING) {
@@ -228,7 +238,9 @@ final class Copier implements AutoCloseable {
         if (refusal == null) return;
         soughtRoomAt = OptionalLong.of(Platform.current().nanoTime());
         if (host.seat.awaits(address)) {
+            Seat.Round round = host.seat.round();
             Set<RecordId> gone = findGone(peer.standing().orElseThrow());
+            new Upkeep(host.shelf, host.bulk).erase(host.seat.onGoneWhileFull(round, address, gone));
             Today today = host.network.today();
             var overdue = Overdue.by(today.latest(), host.policy);
             new Upkeep(host.shelf, host.bulk).expire(today, it -> !overdue.includes(it) || gone.contains(it.id()));
@@ -263,6 +275,7 @@ final class Copier implements AutoCloseable {
     /** What the peer stores meanwhile comes later in its log. So each range is compared once, however busy it is. */
     private void compare() throws IOException {
         hasDeclinedExpired = hasStoredOverdue = false;
+        tracedUpTo = host.seat.serves() ? host.shelf.endOfLog() : 0;
         Place began = null;
         Optional<View> beganIn = Optional.empty();
         for (Range.Key at = Range.Key.FIRST; Range.Key.LAST.isAfter(at); ) {
@@ -421,7 +434,7 @@ final class Copier implements AutoCloseable {
         try {
             Entry entry = host.policy.verify(record);
             if (doubted.includes(entry)
-                    && (host.seat.knowsWhatIsGoneFor(address) || host.shelf.hasServedSince(entry.id()))) {
+                    && (host.seat.knowsWhatIsGoneFor(address) || host.shelf.hasServedSince(entry.id(), tracedUpTo))) {
                 hasLeftOverdue = true;
                 return Optional.empty();
             }

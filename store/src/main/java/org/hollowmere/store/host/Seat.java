@@ -34,6 +34,9 @@ final class Seat {
         /** This disk's overdue records that are gone from every host that has been heard. */
         private List<RecordId> gone = List.of();
 
+        /** The same by donor, while this host lacks the room to finish copying from it. */
+        private final Map<Address, Set<RecordId>> goneWhileFull = new HashMap<>();
+
         private Round(View view, boolean isLast) {
             this.view = view;
             this.isLast = isLast;
@@ -193,6 +196,20 @@ final class Seat {
             round = new Round(round.view, true);
         }
         onChange.run();
+    }
+
+    /** Returns what is gone from every donor. It would be erased before serving, and can make the room to get there. */
+    synchronized List<RecordId> onGoneWhileFull(Round began, Address donor, Set<RecordId> goneThere) {
+        if (began != round || !awaits(donor)) return List.of();
+        round.goneWhileFull.put(donor, goneThere);
+        if (round.goneWhileFull.size() < view().runs().size() - 1) return List.of();
+        return goneThere.stream()
+                .filter(id -> round.goneWhileFull.values().stream().allMatch(each -> each.contains(id)))
+                .toList();
+    }
+
+    synchronized boolean serves() {
+        return serving;
     }
 
     synchronized Optional<Ready> readyToServe() {

@@ -140,6 +140,11 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         }
     }
 
+    /** The policy may have come to keep records that this host has erased or declined. */
+    public void compareAgain() {
+        copiers.values().forEach(Copier::compareAgain);
+    }
+
     /** Reads back all that is stored now, and not within the day. Damage to the database is thrown, and mended. */
     public void check() throws IOException {
         var upkeep = new Upkeep(shelf, bulk);

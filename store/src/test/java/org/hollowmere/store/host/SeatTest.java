@@ -67,6 +67,16 @@ class SeatTest {
         assertThat(seat.formers()).doesNotContain(present.planned().hosts().get(1));
     }
 
+    @Test
+    void aKeyForAVacantSeatIsNotTakenForASeizure() {
+        Seats added = Seats.of(View.of(all.group(), all.seatings().subList(0, 2)))
+                .replace("test", root, 2, false)
+                .seats();
+
+        assertThat(added.replace("test", root, 2, false).seating().formers())
+                .containsExactly(added.planned().hosts().getLast());
+    }
+
     private Seat serving(SeatKey key, Standing.State donors, long now) throws IOException {
         var seat = new Seat(key, new ViewFile(folder.resolve("view"), key.view()), () -> {});
         seat.start(now, Trust.EMPTY);
