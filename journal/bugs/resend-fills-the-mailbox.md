@@ -10,3 +10,4 @@ Its reader acknowledged only whole files, and the repeats of its parts filled th
 **Cause.** [The first fix for a resend after a loss](resend-after-a-loss-is-swallowed.md) stored every resend of unread mail.
 
 **Fix.** It is confirmed without that if two hosts now sign for the first copy.
+After a restart that holds for each parcel that a later one names as its previous, since no run can make that void (`norAfterARestart`). The resend of a stream's last parcel is then still stored.

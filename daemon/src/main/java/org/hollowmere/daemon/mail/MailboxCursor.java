@@ -66,7 +66,7 @@ public final class MailboxCursor {
     private final Deque<Shown> fetched = new ArrayDeque<>();
     /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
     private final StreamMarks acknowledged = new StreamMarks();
-    /** How many acks are on their way for each label of the reader's. What they mean is known only when they are done. */
+    /** How many acks are on their way for each label, of what it has not been shown. They may yet fail, or mean nothing. */
     private final Map<String, Integer> unsettled = new HashMap<>();
 
     /** Earlier readers may have seen the messages up to this number. */
@@ -108,9 +108,10 @@ public final class MailboxCursor {
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
     public boolean ack(String stream, long seq, Receipt receipt) {
-        boolean mustWait = !StreamLabels.isRouters(stream) && !pass.hasShown(stream, seq);
+        boolean mustWait = !pass.hasShown(stream, seq);
         boolean isTaken = acks.add(stream, seq, shownUpTo, (result, failure) -> {
-            if (result == AckResult.DONE) acknowledged.raise(stream, seq);
+            if (result == AckResult.DONE || (failure == null && StreamLabels.isRouters(stream)))
+                acknowledged.raise(stream, seq);
             if (mustWait) unsettled.computeIfPresent(stream, (_, count) -> count == 1 ? null : count - 1);
             receipt.onSettled(result == AckResult.AMBIGUOUS ? new AmbiguousLabel() : failure);
             if (mustWait) proceed();

@@ -284,6 +284,42 @@ class MailboxStoriesTest {
     }
 
     @Test
+    void norAfterARestart() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            MailRouter.Inflow stream = streamTo(router);
+            for (String text : List.of("first", "second")) store(stream, text, text);
+            router.restart();
+            assertThat(router.readAll(token).shown).hasSize(2);
+            setFreeSpaceOfTwo(11L << 20);
+
+            store(streamTo(router), "again", "first");
+
+            assertThat(texts(router.readAll(token))).containsExactly("first", "second");
+        });
+    }
+
+    @Test
+    void anOldAckThatFailsHidesNothing() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(streamTo(first), "unread", "key");
+            MailModel.Showing shown = first.readAll(token).shown.getFirst();
+            MailRouter second = opened();
+            setFreeSpaceOfTwo(0);
+            world.hosts.getLast().machine.kill();
+            second.ack(shown);
+            world.sleep(60);
+            setFreeSpaceOfTwo(SimDisk.PLENTY);
+
+            second.grant(100);
+            world.sleep(60);
+
+            assertThat(texts(second.connection())).containsExactly("unread");
+        });
+    }
+
+    @Test
     void aStreamWhoseStartIsBelowTheFloorIsShownWhileAHostIsDown() throws Exception {
         tell(() -> {
             MailRouter router = opened();

@@ -120,10 +120,10 @@ final class KeyIndex {
     }
 
     /** Such a message stays until a copy of it is acknowledged, so no more copies are needed. A repeat must not prolong its key. */
-    synchronized void onConfirmed(Parcel parcel) throws StorageFailure {
+    synchronized void onConfirmed(List<KeyPin> copies) throws StorageFailure {
         if (!isLoaded) return;
-        for (KeyPin copy : parcel.keyed())
-            if (!has(copy.key().digest(), parcel.storedAt())) add(copy.key(), copy.until(), false, copy.parcel());
+        for (KeyPin copy : copies)
+            if (!has(copy.key().digest(), copy.key().storedAt())) add(copy.key(), copy.until(), false, copy.parcel());
     }
 
     /** Whether a message with that key need not be stored. False if that is not known yet. */

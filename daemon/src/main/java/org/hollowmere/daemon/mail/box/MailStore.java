@@ -349,7 +349,7 @@ public final class MailStore implements AutoCloseable {
         List<Verdict> verdicts = intake.store(arrivals, onTrouble);
 
         try {
-            for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel);
+            for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel.keyed());
         } catch (StorageFailure e) {
             onTrouble.accept(e);
         }
@@ -603,7 +603,10 @@ public final class MailStore implements AutoCloseable {
                 return skipped.withCount(0);
             }
         }
-        for (Parcel parcel : found) reader.take(parcel);
+        for (Parcel parcel : found) {
+            reader.take(parcel);
+            if (!parcel.previous().equals(Position.START)) keys.onConfirmed(parcels.keyedIn(parcel.previous()));
+        }
         if (!page.more()) {
             if (recovery != null) recovery.onAllListed();
             hasIndexedOthers = true;
@@ -615,7 +618,7 @@ public final class MailStore implements AutoCloseable {
 
     /** A file has no mail that an earlier run can still take back. */
     private Parcel confirmed(Parcel parcel) throws StorageFailure {
-        keys.onConfirmed(parcel);
+        keys.onConfirmed(parcel.keyed());
         return parcel;
     }
 

@@ -113,6 +113,17 @@ final class ParcelIndex {
         return unmet;
     }
 
+    List<KeyPin> keyedIn(Position parcel) throws StorageFailure {
+        return scratch
+                .query(
+                        "SELECT keyed FROM parcels WHERE position = ?",
+                        row -> KeyPin.parse(Scratch.bytes(row, 1)),
+                        parcel)
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
     boolean isFirstOfItsStream(Row row) throws StorageFailure {
         return scratch.number("SELECT min(id) FROM parcels WHERE stream = ?", row.stream()) == row.id();
     }
