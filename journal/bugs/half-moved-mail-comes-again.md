@@ -10,3 +10,6 @@ The hosts' disks fill half way through a move, so that they cannot even erase wh
 **Mended at the first router.** After `delete_mailbox` it opened though the hosts had refused to erase that part. It now fails until they can (`whatHostsCouldNotGiveBackIsNotShownAfterItsAckInTheFile`).
 
 **Why the rest stays.** The hosts hold the same as if the first router had lost its disk in the move, when that part is the only copy. So to hide an unfinished move could lose mail. The first router could go on trying to take it back, which would shorten the time, but a mailbox with one copy keeps no tunnels for the hosts. That was not built.
+
+**A second model, reading it at ca2a24cd, agrees that the second router must show that part.** But the first knows that its move was not taken back. It could note that in its file, keep trying, and confirm no ack of that mail until the hosts have erased it.
+That costs a reader time only while the hosts can write nothing, and is left to try.

@@ -36,3 +36,5 @@ A model that wrote none of the changes read them at 15300e78. For each it asked 
 | `GroupFolderTest`, `SpareFolderTest`, `SilenceTest`, `FewRelaysTest`, `BridgeIT` | Stricter |
 | `SurgeTest`, `UnusualHistoriesTest`, `DeadChoiceTest`, `PlantedFaultsTest`, the fixtures | Moved or adapted, with the same workloads and limits |
 | `FalseDenialTest`, `RebuildStormTest`, `UnmeasuredLineTest`, `SteadyReaderTest`, `AllowedUsersTest` | No longer expected to fail, with the same claims |
+
+The commits from there to ca2a24cd only add tests, and a detail to one line of the newsroom's log.
