@@ -4,33 +4,24 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [A backup of the operator's folder says that a revoked token is not](backup-issues-revoked-token.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
-- [Cells behind a picture leave without a question](cells-behind-a-picture.md)
-- [Another user who knows a long SAM ID can send datagrams from it](closed-socket-sends-as-a-session.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
-- [Drops had no verdict under their heaviest plan, with full hosts, or on expiry](drops-had-no-verdict.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [Among few relays, the first message to a restarted destination can fail though it is ready](first-message-meets-the-old-run.md)
+- [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
+- [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [A large mailbox with one copy refuses mail until its file has been checked](large-file-refuses-mail-at-its-start.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
+- [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
-- [Nothing bounds the relays that learn a hidden address's guards](middle-hops-are-unbounded.md)
-- [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
-- [A relay that has not measured its line accepts more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
+- [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
+- [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
 - [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
-- [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
-- [An old ack erases a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
-- [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
-- [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [A repeated `mail-hosts replace` forgets the first key, which still works](repeated-replace-hides-a-live-key.md)
+- [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
-- [A router whose round trips take over 5 s does not come back after a restart](round-trips-over-five-seconds.md)
-- [The mail of two runs changes places if the network's time goes back](runs-swap-when-time-goes-back.md)
+- [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
 - [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
@@ -38,16 +29,18 @@ Written by `scripts/journal-index`.
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
 - [A large database, very many streams or many stuck readers cause stalls](stalls-under-large-loads.md)
-- [With a third of the CPU that they need, routers accept messages and let them time out](starved-routers-accept-and-time-out.md)
-- [A steady but slow reader has accepted messages fail, with no fault](steady-reader-fails-its-stream.md)
+- [Strangers who pay can fill their part of a drop, and delay a host's long answers](strangers-fill-a-drop.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
+- [Three ways to lose confirmed mail are known only from reading](three-losses-by-reading.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
-- [A keyed message that was shown while the hosts were full can come again after its ack](unpinned-copy-comes-again.md)
+- [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
+- [Several streams to one slow reader can still have accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
-- [Some routers that saw one visit are unknown to the next](witnesses-are-forgotten.md)
+- [Some advice has no default that could replace it](what-no-default-can-guard.md)
+- [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
 
 ## No fix is possible
@@ -55,14 +48,21 @@ Written by `scripts/journal-index`.
 - [Hosts that know none of the present hosts are believed until one of those reaches them](host-cannot-know-its-successors.md)
 - [A flood from many addresses has a mailbox's keyed messages refused while it lasts](key-flood-from-many-addresses.md)
 - [Promise 4 cannot be kept with under three relays, or with no live address](no-route-at-all.md)
+- [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
+- [Readers can be warned of a loss that did not happen](power-cut-counts-as-a-break.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
+- [Whoever has most work or most subnets wins a flood](whoever-pays-most-wins-a-flood.md)
 
 ## Not a bug
 
+- [Lasting congestion times out long messages, and keeps new streams out](congestion-shuts-some-messages-out.md)
 - [A source who deletes a reply erases it for colleagues who have not fetched it](deleted-reply-lost-to-colleagues.md)
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
+- [A very long pipeline to a slow reader is refused sooner](long-burst-is-now-refused.md)
+- [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
+- [A stolen key or disk opens what was kept under it](stolen-keys-open-old-mail.md)
 
 ## Fixed
 
@@ -70,9 +70,13 @@ Written by `scripts/journal-index`.
 - [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](abandon-drops-two-live-hosts.md)
 - [Uploads that a browser had left shut the SOCKS proxy for hours](abandoned-uploads-fill-the-proxy.md)
 - [After an accepted loss, a revoked token worked again](accept-loss-forgets-revocation.md)
+- [A loss was accepted without the third host, which then erased the last copy of a tip](accept-loss-forgets-the-third-host.md)
 - [A stranger could make a relay drop, delay or ignore what it had accepted](accepted-cells-dropped.md)
+- [On overloaded lines, some accepted messages never got their turn](accepted-messages-starve-in-queues.md)
 - [An ack of mail that another router had shown was answered, and erased nothing](ack-at-other-router-is-ignored.md)
+- [An ack from beyond a gap erased the resend of a letter that had expired unread](ack-beyond-a-gap-erases-a-resend.md)
 - [An ack erased a repeat whose original had not been pinned](ack-erases-an-unpinned-repeat.md)
+- [An old ack that failed hid its messages from that connection](ack-needs-all-hosts-after-an-upgrade.md)
 - [The ack of a message that had expired or been taken back left its resend to be shown](ack-of-a-gone-copy-leaves-its-resend.md)
 - [One peer could fill the heap with records of ACKs](ack-records-fill-the-heap.md)
 - [After a restart a resend took the place of a message that had been shown, and outlived its ack](ack-spares-a-shown-message.md)
@@ -102,6 +106,7 @@ Written by `scripts/journal-index`.
 - [A drop's large backlog is read at only about 60 messages a second](backlog-is-read-slowly.md)
 - [Peer backups could be aimed at an address that the attacker had left](backup-amplification.md)
 - [A killed backup left a copy of the desk in its folder](backup-copy-left.md)
+- [A backup of the operator's folder said that a revoked token was not](backup-issues-revoked-token.md)
 - [A backup that was made after damage to the desk's keys could not open later tips](backup-lacks-replaced-keys.md)
 - [Restoring the only desk lost confirmed tips](backup-loses-tips.md)
 - [A backup left out files that had arrived before a larger one](backup-omits-arrived-files.md)
@@ -113,8 +118,10 @@ Written by `scripts/journal-index`.
 - [A large file filled a small drop, and never ended](big-file-jams-a-small-drop.md)
 - [A name under a stroke, or in unseen shapes and cells, left without a question](blacked-out-name-goes-unasked.md)
 - [A formula with a link and an empty result held its workbook back](blank-link-formula-is-refused.md)
+- [A blacked-out or whitened name went without a question](blanked-name-goes-unasked.md)
 - [Two applications that both pipelined deadlocked](blocked-acks.md)
 - [A long bridge file lost its proxy without a word](bridge-file-cut-short.md)
+- [A bridge's path answered unlike a missing page, and passed the site's rules on addresses](bridge-path-answers-differently.md)
 - [One address could hold all of a bridge's sessions](bridge-quota-escaped-by-moving.md)
 - [TLS tickets linked a device's calls to its bridge](bridge-tls-tickets-link-calls.md)
 - [A tab that crashed left its address on the disk](browse-leaves-visits-on-disk.md)
@@ -134,6 +141,7 @@ Written by `scripts/journal-index`.
 - [One machine could see a source start, and then its call to the newsroom](card-in-a-second-role.md)
 - [Contact cards saw every restart, and an outage showed a router to most relays](cards-and-new-guards-see-restarts.md)
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
+- [Cells behind a picture left without a question](cells-behind-a-picture.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
 - [The chat said that the hosts keep a file whose first parts it had erased there](chat-says-hosts-keep-an-erased-file.md)
 - [The chat gave words to people for whom they were not meant](chat-sends-to-the-wrong-people.md)
@@ -142,7 +150,9 @@ Written by `scripts/journal-index`.
 - [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
 - [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
 - [A file that was called cleaned still named the source](cleaned-file-names-source.md)
+- [A cleaned web page joined separate figures into one](cleaned-page-joins-numbers.md)
 - [A cleaned web page or drawing kept what its owner could not see](cleaned-page-keeps-hidden-text.md)
+- [Cleaning a web page uncovered a blacked-out name, and a drawing kept one under a box](cleaned-page-uncovers-a-name.md)
 - [A cleaned PDF arrived without some of its letters, and nobody was told](cleaned-pdf-loses-letters.md)
 - [A cleaned video kept its location](cleaned-video-keeps-place.md)
 - [Cleaning changed a document's words, and dropped pages](cleaning-changes-content.md)
@@ -151,15 +161,19 @@ Written by `scripts/journal-index`.
 - [Routers from one image counted as one, so a repeated ack erased the other's answer](cloned-routers-share-their-labels.md)
 - [A waiting frame kept its closed tunnel and link in memory](closed-hops-in-memory.md)
 - [A closed destination could build tunnels for ever](closed-pool-builds.md)
+- [Another user who knew a long SAM ID could send datagrams from it](closed-socket-sends-as-a-session.md)
 - [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
 - [Turning the optimising compiler on could hand the JVM a dead reference](compiler-gets-a-dead-reference.md)
 - [The console showed four times the line](console-overstates-the-line.md)
 - [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
 - [After a restore, a discarded message was called received](copied-history-gives-false-receipt.md)
+- [Copies of mail could take the room that acknowledging it needs](copies-take-the-room-for-acks.md)
 - [Text behind a picture leaves without a question](covered-text-is-not-found.md)
 - [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
+- [A host that heard of a removal just after a tip's date had the other erase it too](cut-off-host-erases-a-waiting-tip.md)
 - [Four small faults of the daemon](daemon-small-things.md)
 - [A host with one damaged bit said that it had caught up, and the good copy was then removed](damaged-host-caught-up.md)
+- [One flipped bit on one of two hosts had the other erase its sound copy of a tip](damaged-host-erases-the-sound-copy.md)
 - [A damaged id makes a host erase a letter that is intact](damaged-id-erases-sound-mail.md)
 - [A flipped bit in a mailbox's index made `ack` erase another message, or keep its own](damaged-index-erases-mailbox-mail.md)
 - [A damaged index keeps a mailbox with one copy offline until it is salvaged](damaged-index-stops-a-mailbox.md)
@@ -182,6 +196,7 @@ Written by `scripts/journal-index`.
 - [A dead slot that owed only receipts kept a sender from the live one](dead-slot-blocks-the-live-one.md)
 - [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
 - [Deleting a mailbox at one router left its drop shut at another](delete-at-old-router-shuts-drop.md)
+- [`delete_mailbox` succeeded though another router had stored mail](delete-trusts-a-stale-cache.md)
 - [A deleted clause kept its number](deleted-clause-shifts-numbers.md)
 - [A deleted footnote arrived in a cleaned document](deleted-footnote-arrives.md)
 - [A source who deleted replies had a new tip shown before an older reply](deleted-replies-disorder-tips.md)
@@ -207,12 +222,17 @@ Written by `scripts/journal-index`.
 - [After a downgrade the hosts erased their roster, and a tip was sealed to a removed journalist alone](downgrade-erases-roster.md)
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
+- [A replaced host said "erase its disk" while it had the only copy of a tip's files](drained-host-has-the-only-files.md)
 - [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
+- [After a loss of several letters, a drop's stream was shown out of order](drop-is-reordered-after-a-loss.md)
 - [A resend to a drop was called safe for 30 days, and keys lasted eight](drop-keys-end-before-their-letters.md)
 - [A message to a drop had its outcome 49 s after its machine woke](drop-outcome-late-after-a-suspend.md)
 - [A message to a drop was charged with a suspend that had ended](drop-send-fails-after-a-suspend.md)
 - [Anybody with a drop's address could ask when its owner was online](drop-shows-when-its-owner-is-online.md)
+- [After a break, a stream to a drop was confirmed and never shown](drop-stream-is-stuck-after-a-loss.md)
+- [A cleaned sheet lost its pivot table's filter, so its total changed on a refresh](dropped-filter-changes-totals.md)
 - [Changes that `adopt` had dropped could take effect at any later time](dropped-roster-returns.md)
+- [Drops had no verdict under their heaviest plan, with full hosts, or on expiry](drops-had-no-verdict.md)
 - [Two routers with the same keys could forget each other](duplicate-keys-tie.md)
 - [A host whose key ran on two machines lost confirmed tips, and no desk was warned](duplicated-host-loses-tips.md)
 - [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](duplicated-host-noticed-late.md)
@@ -268,6 +288,7 @@ Written by `scripts/journal-index`.
 - [A file never left a slow line, and held up every later text](file-never-leaves-a-slow-line.md)
 - [Acks that were carried out are answered with an error if a later step fails](finished-acks-are-called-failed.md)
 - [A crowd of clients that started with a new network filled its few guards, and kept them](first-clients-fill-their-guards.md)
+- [Among few relays, the first message to a restarted destination could fail though it was ready](first-message-meets-the-old-run.md)
 - [A first message was delivered twice if the receiver's time went back and the sender's did not](first-message-twice.md)
 - [Some of a router's destinations got eight tunnels, and others none](first-tunnels-lost-priority.md)
 - [Some earlier fixes had no test](fixes-without-tests.md)
@@ -285,12 +306,19 @@ Written by `scripts/journal-index`.
 - [`publish` dropped a silent host that the others had forgotten](forgotten-host-dropped.md)
 - [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
 - [A cleaned form lost its dates](form-loses-its-dates.md)
+- [A replaced host that was switched on again brought back a deleted tip](former-host-revives-a-deleted-tip.md)
+- [`mail-hosts found` from a backup hid the loss of all mail](found-again-hides-lost-mail.md)
 - [Founding mail hosts in a network that had just started failed, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
+- [A token that a full disk had refused was never saved](full-disk-forgets-a-hosted-mailbox.md)
+- [Full hosts refused the release that would have made room](full-disks-refuse-the-release.md)
 - [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
+- [A full host that had restarted kept expired mail, and so never caught up](full-host-never-expires.md)
 - [One host that was full or down kept a deleted thread's files on all three](full-host-never-frees-deleted-files.md)
+- [A host that was full when a tip was fetched kept it for good](full-host-never-hears-of-a-fetch.md)
 - [A full host vouched for mail that it had no room for](full-host-takes-over.md)
+- [At hosts that mail had filled, the chat showed nothing](full-hosts-jam-the-chat.md)
 - [Hosts that could not write could not be read](full-hosts-unread.md)
 - [A peer list that was dated in the future never expired](future-peer-list.md)
 - [Fuzzing started from one input of each corpus](fuzzing-started-from-one-input.md)
@@ -298,6 +326,7 @@ Written by `scripts/journal-index`.
 - [Garbage filled the larger heap](garbage-fills-heap.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
 - [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
+- [A command that started with its network could call nobody for twelve minutes](guards-of-a-forming-network.md)
 - [A folder that had adopted under an earlier program still removed the wrong host](guessed-numbers-outlast-upgrade.md)
 - [A desk showed a guessed order of tips as though it were known](guessed-order-shown-as-known.md)
 - [The guide's steps for moving three hosts needed six](guide-exceeds-host-limit.md)
@@ -312,6 +341,7 @@ Written by `scripts/journal-index`.
 - [Refusals and junk drove a router to new guards](herding-to-new-guards.md)
 - [Three seconds without a line failed uploads to healthy slots](hiccup-fails-uploads-to-slots.md)
 - [Hidden content and unknown files left after a note, or none](hidden-content-leaves-unasked.md)
+- [A hidden router that listened on one address kept the well-known port](hidden-router-on-the-known-port.md)
 - [Slow messages kept long ones out](hoarded-receive-memory.md)
 - [Among a dozen relays, a holder of backups was also a far end](holder-as-far-end-among-few.md)
 - [The holders of a router's backups were the far ends of its tunnels](holder-as-far-end.md)
@@ -324,6 +354,7 @@ Written by `scripts/journal-index`.
 - [A mailbox refuses mail, and blames its hosts, while all three serve](hosted-mailbox-refuses-while-hosts-serve.md)
 - [Hosts that were started together stalled together, every day](hosts-check-at-the-same-time.md)
 - [A mailbox with hosts keeps a message that was stored too late, if its router is killed first](hosts-keep-a-late-batch.md)
+- [Hosts warned from 80% full, though the guide and desks say 75%](hosts-warn-later-than-desks.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
 - [A huge file in place of a key, a roster or a configuration exhausted the memory](huge-file-exhausts-memory.md)
 - [Quiet SAM streams used up the buffers of all](idle-sam-streams-stay-charged.md)
@@ -331,6 +362,7 @@ Written by `scripts/journal-index`.
 - [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [Imported keys that were lost before their first use were silently replaced](imported-key-lost-unnoticed.md)
+- [An imported revocation was ignored by a machine that had renewed that reader's invitation](imported-revocation-is-ignored.md)
 - [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)
 - [Interrupting one thread closed the Java client for all](interrupt-closes-client.md)
 - [An interrupt left copies of deleted records in a journal](interrupt-stops-erasure.md)
@@ -348,6 +380,7 @@ Written by `scripts/journal-index`.
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
 - [A call that had been held back was sent when a dead relay's ban lapsed](lapsed-ban-frees-a-call.md)
+- [A large mailbox with one copy refused mail until its file had been checked](large-file-refuses-mail-at-its-start.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
 - [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
@@ -410,9 +443,11 @@ Written by `scripts/journal-index`.
 - [A desk that had only its mended vault was taken for no desk](mended-vault-taken-for-no-desk.md)
 - [A message to a drop and its resend could each be erased as a repeat of the other](message-and-resend-erase-each-other.md)
 - [A session init could name two prekeys](mixed-prekey-ids.md)
+- [Another router's compaction could erase old mail as it moved](move-falls-below-the-floor.md)
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
 - [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
+- [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
 - [A host's new machine said that it had caught up while the old one still confirmed tips](new-machine-catches-up-too-soon.md)
 - [A host's new machine stopped waiting after 20 s, though its peer still called the old one](new-machine-catches-up-unread.md)
@@ -427,14 +462,18 @@ Written by `scripts/journal-index`.
 - [The newest reply was shown before older ones](newest-reply-shown-first.md)
 - [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
+- [On starved cores, an address that was online was `not_found`](not-found-on-starved-cores.md)
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
+- [The comparison with LibreOffice failed on a busy machine](office-check-counts-pages-too-early.md)
+- [An old ack erased a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
 - [A message to a slot failed with `timeout` before it was sent](old-doubt-fails-a-message-unsent.md)
 - [An old export, imported under another name, let a revoked reader back in](old-export-readmits-a-revoked-reader.md)
 - [A backup of the folder could not oust a seized host](old-folder-keeps-seized-host.md)
 - [An old copy of the operator's folder replaced a host without copying from it](old-folder-leaves-holder-uncopied.md)
 - [The old program ran an upgraded host as an empty one](old-host-accepts-converted-store.md)
+- [A router's start put the drop back under its old token](old-router-rebinds-the-drop.md)
 - [An old spare folder that shortens the retention could hide mail early](old-spare-shortens-retention.md)
 - [An old copy of a newsroom's folder could not oust a seized host](old-stick-keeps-seized-newsroom-host.md)
 - [An old copy of a newsroom's folder gave a removed host its seat back](old-stick-reseats-removed-host.md)
@@ -443,6 +482,7 @@ Written by `scripts/journal-index`.
 - [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
 - [One message that could not be stored ended every wait for mail](one-dead-contact-ends-every-wait.md)
+- [With one host down, a stream whose start had been compacted hid all mail](one-dead-host-hides-all-mail.md)
 - [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
 - [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
@@ -453,11 +493,16 @@ Written by `scripts/journal-index`.
 - [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
 - [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)
 - [A host that began alone was believed with an empty disk](only-host-with-empty-disk.md)
+- [An open behind a deletion was planned before it](open-overtakes-a-deletion.md)
+- [An open behind a deletion was not told in time that the hosts are down](open-waits-behind-a-deletion.md)
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
+- [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
 - [Each outage showed an unlisted router to two more relays](outages-add-up.md)
+- [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A desk did not warn when it failed to fetch an overdue tip's files](overdue-files-fail-in-silence.md)
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
+- [A router took its own answers for proof that its line worked](own-answers-hide-a-dead-line.md)
 - [An unconfirmed tip that a journalist had deleted could not be sent again](page-cannot-resend-a-deleted-tip.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
 - [A web page's hidden or struck words arrived as plain ones](page-style-hides-words.md)
@@ -472,10 +517,13 @@ Written by `scripts/journal-index`.
 - [Input as people paste and save it was refused, without the cause](pasted-input-refused.md)
 - [A reader that paused lost the end of its answer](paused-reader-loses-the-end.md)
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
+- [A PDF form's ticked box arrived blank, and its password in the clear](pdf-form-loses-its-ticks.md)
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
+- [`ping` failed while every slot stood aside](ping-fails-while-a-server-is-down.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
 - [A flood could end some streams before they could pay](places-taken-without-notice.md)
+- [A cleaned page split a figure, and ordinary pages were held back](plain-pages-are-refused-or-changed.md)
 - [A PNG with a negative length kept its cleaner busy for half an hour](png-chunk-of-no-bytes.md)
 - [One host could make a desk erase prekeys that tips still needed](prekeys-erased-on-one-hosts-word.md)
 - [Mail was erased before its printed copy was on the disk](printed-mail-not-synced.md)
@@ -495,6 +543,7 @@ Written by `scripts/journal-index`.
 - [On real processes an outage's p99 was ten times the floor](real-outage-is-slow.md)
 - [A receipt could precede the erasure that it stands for](receipt-before-erasure.md)
 - [A message that a block had discarded was called received](received-though-discarded.md)
+- [A cleaned recording kept what players leave out](recording-keeps-what-is-not-played.md)
 - [`desk recover` claimed every message, and had left out replies](recover-claims-every-message.md)
 - [A hard link in a removed journalist's folder could erase the desk that stays](recover-follows-hard-links.md)
 - [`desk recover` let a removed journalist erase the desk that stays](recover-follows-links.md)
@@ -506,27 +555,35 @@ Written by `scripts/journal-index`.
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [A backup that the hosts refused took a mailbox away from them](refused-backup-unhosts-mailbox.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
+- [A reader that came during a refused deletion was not shown the oldest mail](refused-delete-hides-mail.md)
 - [Mail that a refused move had copied came back after its mailbox was deleted](refused-move-leaves-mail-at-hosts.md)
 - [The step that upgraders were told to take could lock their mail away](refused-move-locks-mailbox.md)
 - [A move that the hosts refused left the mailbox offline](refused-move-strands-mailbox.md)
 - [A refused `open` left a mailbox that kept a working one offline](refused-open-leaves-a-mailbox.md)
+- [A message that two full hosts had refused could appear long after it had failed](refused-parcel-comes-from-a-silent-host.md)
 - [At hosts with no room for a pin, a message and its resend still erased each other](refused-pin-loses-a-message.md)
 - [A refused pin, and then an ack at another run, erased both copies of a message](refused-pin-then-ack-elsewhere.md)
+- [A refused renewal had signed the release of unfetched tips](refused-renew-releases-tips.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
 - [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
+- [After a release, sources of bac96f4a saw no later removal](release-hides-removals-from-old-sources.md)
 - [A page wiped typed text by reloading itself after a pause of its program](reload-wipes-typed-text.md)
+- [A removal from an old folder succeeded, and the journalist went on reading](removal-misses-a-new-key.md)
 - [Removing a journalist stranded the tips that only their desk could open](removal-strands-tips.md)
 - [A host that had just been removed counted as a second copy](removed-host-is-a-second-copy.md)
 - [Mail that only a removed host had was never fetched, though that host was running](removed-host-keeps-its-mail.md)
 - [A removed host said so up to a minute after it had heard](removed-host-warns-late.md)
 - [Hosts that were all dropped at once went on confirming tips](removed-hosts-never-told.md)
 - [Tips were sealed to a journalist whose removal had been published](removed-journalist.md)
+- [A founder's restored chat put a removed member back, by itself](removed-member-is-let-back-in.md)
 - [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
+- [A deleted row's name stayed in a filter, a rule, a pivot table or a chart](removed-row-leaves-its-name.md)
 - [After a renewal, earlier programs said that someone may be posing as the newsroom](renewal-taken-for-forgery.md)
 - [A desk could not always tell a repeated tip from one that was meant twice](repeat-cannot-be-told.md)
 - [An ack that is sent again after a restart can erase another router's stream with the same label](repeated-ack-erases-twins-mail.md)
 - [A repeated click erased a second reply](repeated-click-erases-a-second-reply.md)
 - [With a full quota, an old list of members that came again removed a member for good](repeated-list-removes-a-member.md)
+- [A repeated `mail-hosts replace` forgets the first key, which still works](repeated-replace-hides-a-live-key.md)
 - [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
 - [A replayed link initiation delivered frames twice](replayed-refused-zero-rtt.md)
 - [While one host was down, a reply with a file kept all replies from being deleted](replies-cannot-be-deleted-while-a-host-is-down.md)
@@ -534,10 +591,13 @@ Written by `scripts/journal-index`.
 - [`tip replies --to` saved two files under one name](reply-files-share-a-name.md)
 - [A reply was shown before a colleague's earlier one, which the source had answered and deleted](reply-precedes-a-deleted-one.md)
 - [A reply that was sent was reported as failed](reply-reported-as-failed.md)
+- [The resend of a message that the hosts had lost was confirmed, and not stored](resend-after-a-loss-is-swallowed.md)
 - [A resend to a drop was erased, and its original expired first](resend-expires-before-its-until.md)
+- [A file that was sent again could never be finished](resend-fills-the-mailbox.md)
 - [Twelve datagrams a second kept long messages out](reservations-held-by-waiting.md)
 - [A reset could cross a byte stream as a clean end](reset-as-clean-end.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
+- [After a restart, a resend of unread mail filled the mailbox](restart-and-resend-fill-the-mailbox.md)
 - [A hidden router could draw a new guard as it restarted, though all four of its own answered](restart-draws-a-guard.md)
 - [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
 - [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
@@ -545,12 +605,15 @@ Written by `scripts/journal-index`.
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
 - [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
 - [A desk that came back while a host was down let the hosts erase a colleague's unread tip](returning-desk-releases-colleagues-tip.md)
+- [A host that had missed a removal erased a waiting tip's files](returning-host-erases-waiting-files.md)
+- [A host that came back full of acknowledged mail never caught up](returning-host-never-catches-up.md)
 - [A revoked reader kept three ways into a private site](revocation-leaves-ways-in.md)
 - [Under a revoked token, a keyed backlog could not be acknowledged](revoked-backlog-cannot-be-emptied.md)
 - [A revoked token's drop could not be acknowledged to its end](revoked-drop-cannot-be-acked.md)
 - [A revoked token's drop could not be emptied](revoked-drop-cannot-be-emptied.md)
 - [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
+- [The mail of two runs changed places if the network's time went back](runs-swap-when-time-goes-back.md)
 - [Salvage kept nothing of an earlier release's mail file](salvage-empties-old-mailbox.md)
 - [A host that found damage after a crash kept a batch that may have been late](salvage-keeps-a-late-batch.md)
 - [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
@@ -571,10 +634,13 @@ Written by `scripts/journal-index`.
 - [A second browser or profile made an upload fail](second-browser-fails-upload.md)
 - [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
 - [A second founding hid the loss of every disk](second-founding-hides-a-loss.md)
+- [A member who missed a removal went on writing to the removed one](second-machine-swallows-a-removal.md)
 - [After a move was taken back, the next one renamed a reader's stream](second-move-renames-a-label.md)
 - [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [A second tab made an upload fail](second-tab-fails-upload.md)
+- [A tip's arguments showed to other users, and exported keys were in the clear](secrets-in-arguments-and-exports.md)
 - [A third host that was seized before its first start could take its seat](seized-added-host-takes-its-seat.md)
+- [Hosts could copy from a seized holder after a second replacement](seized-holder-passes-for-overlooked.md)
 - [Replacing a retired host as seized ousted its successor](seizing-a-retired-host-ousts-its-successor.md)
 - [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
 - [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](send-outlasts-its-limit.md)
@@ -597,6 +663,7 @@ Written by `scripts/journal-index`.
 - [A sleeping router crashed when an upload had taken another destination's tunnels](sleeper-crashes-at-tunnel-limit.md)
 - [On a device that sleeps, `open` waited for an earlier reader's ack](sleeping-open-waits-behind-an-ack.md)
 - [A presentation with a table was held back](slide-with-table-is-refused.md)
+- [A slot whose web server was down refused its share of the visitors](slot-answers-for-a-dead-server.md)
 - [Slow answers could confirm a time that was over 3 s off](slow-answers-confirm-a-wrong-time.md)
 - [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
 - [A new network took 40 s to form](slow-forming.md)
@@ -610,6 +677,7 @@ Written by `scripts/journal-index`.
 - [A site on a slow line reset downloads that began together](slow-site-resets-its-downloads.md)
 - [An upload to a slow but steady reader was reset after five minutes](slow-upload-reset.md)
 - [Small holes that a peer could use](small-holes.md)
+- [Six small faults that testers had only read](small-leads-of-the-clients.md)
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
 - [SOCKS and `browse` ignored an invitation that its site had not signed](socks-ignores-a-forged-invitation.md)
 - [A source dialled every floodfill, the newsroom's own host too](source-dials-floodfills.md)
@@ -620,6 +688,7 @@ Written by `scripts/journal-index`.
 - [With only the root key and one host, a newsroom could never be opened again](spare-root-key-cannot-replace.md)
 - [After an upgrade, a spare folder undid an earlier removal for good](spare-undoes-unlisted-removal.md)
 - [A host that a spare folder had added hid the loss of confirmed tips](spares-host-hides-a-loss.md)
+- [A spool that no longer fitted on the disk kept its mailbox from being read](spool-locks-a-full-mailbox.md)
 - [A sound database could be reported as damaged](sqlite-error-is-not-damage.md)
 - [Whoever knew a `.b32.i2p` name could keep its application from starting](squatted-alias.md)
 - [A router showed a failed message that another had long since found absent](stale-closing-admits-a-failed-message.md)
@@ -634,9 +703,12 @@ Written by `scripts/journal-index`.
 - [A floodfill, or a failed line, made an unlisted router dial strangers](stand-ins-unmask.md)
 - [A source's program called the newsroom as soon as it had started](start-dates-the-tip.md)
 - [A host that copied a roster while it started went on waiting for a removed host](starting-host-misses-a-roster.md)
+- [With a third of the CPU that they need, routers accept messages and let them time out](starved-routers-accept-and-time-out.md)
 - [Reading a router's status changed what it did](status-changes-the-run.md)
+- [A steady but slow reader had accepted messages fail, with no fault](steady-reader-fails-its-stream.md)
 - [A draft that was typed without a pause was not kept](steady-typing-unsaved.md)
 - [`publish` hid stored mail with a step that had been signed after a wrong date](step-forgets-retention.md)
+- [While a bridge was stopped or full, its site logged its users](stopped-bridge-logs-its-users.md)
 - [A reader did not learn why its mailbox had stopped](stopped-never-heard.md)
 - [A router that was stopping blamed the site](stopping-blames-site.md)
 - [A stranger could take the name of a chat's group](stranger-takes-a-groups-name.md)
@@ -660,6 +732,7 @@ Written by `scripts/journal-index`.
 - [A test's virtual clock ran on while the kernel still held its bytes](test-clock-outran-the-kernel.md)
 - [Three tests believed that they held a mailbox's loading up](test-held-no-loader.md)
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
+- [`--testnet` switched safeguards off on a real network too](testnet-was-consent.md)
 - [A stranger's text drew a row that was exactly a contact's message](text-poses-as-a-contact.md)
 - [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
 - [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)
@@ -676,6 +749,7 @@ Written by `scripts/journal-index`.
 - [`desk read` overwrote the only copy of a source's earlier messages](transcript-overwritten.md)
 - [Transfers leave a slow line idle, and at 128 kbit/s a chat's file hardly moves](transfers-leave-a-slow-line-idle.md)
 - [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
+- [A reader at another router was shown a stream with a hole, and its ack erased what was missing](twin-reader-skips-a-message.md)
 - [Two routers each erased the other's copy of a message](twins-erase-each-others-copy.md)
 - [An ack erased another router's stream with the same label](twins-labels-collide.md)
 - [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
@@ -689,6 +763,7 @@ Written by `scripts/journal-index`.
 - [A tip without a receipt was shown after the next one](unconfirmed-tip-shown-last.md)
 - [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
 - [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
+- [A keyed message that was shown while the hosts were full could come again after its ack](unpinned-copy-comes-again.md)
 - [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
 - [`desk delete` erased a tip that nobody had seen](unseen-tip-deleted.md)
 - [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
@@ -696,6 +771,7 @@ Written by `scripts/journal-index`.
 - [A message that had never left "may or may not have arrived"](unsent-message-may-have-arrived.md)
 - [A key that was never started ousted a healthy host](unused-replacement-key.md)
 - [A member who had left and come back was dropped by the upgrade](upgrade-drops-a-returned-member.md)
+- [No plan upgraded a released newsroom under kills](upgrade-had-no-plan.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
 - [A variable that a formula spelt in other capitals was dropped](variable-in-other-case-is-dropped.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)
@@ -705,7 +781,9 @@ Written by `scripts/journal-index`.
 - [A lower roster of a spare folder brought back a host that version 2 had removed](version-2-lower-spare-adds-host.md)
 - [After the whole network's time has gone back, a restart is slow](versions-ahead-of-the-clock.md)
 - [A cleaned recording kept its encoder's words, and what was trimmed off](video-header-keeps-sei.md)
+- [A cleaned video showed what was masked or cropped away](video-uncovers-what-was-masked.md)
 - [A visitor's router behaved as a server](visitor-was-no-client.md)
+- [Only advice kept a source's next visit away from those who saw the last](visits-follow-too-closely.md)
 - [A suspend of the machine excused failures that had nothing to do with it](void-run-hides-failures.md)
 - [One application's requests could fill its router's heap](waiting-requests-fill-the-heap.md)
 - [A laptop that woke took far ends for guards](waking-laptop-dials-far-ends.md)

@@ -9,4 +9,4 @@
 
 **Cause.** The file said that it had one. LibreOffice saves the count that it last made, and on busy cores it had been idle, and counted, before the test added the pages. With a count forced at that point, six of six files said so.
 
-**Fix.** The test has Writer count before it saves, and twelve of twelve then said three. The cleaner is unchanged: a stale count costs only a question.
+**Fix.** The test has Writer count before it saves, and twelve of twelve then said three. The cleaner is unchanged: a count that is too low costs only a question. With one that is too high or absent, a header that no page shows is sent unasked.

@@ -43,6 +43,7 @@ Written by `scripts/journal-index`.
 - [Where bytes, packets and time go](lab-cost-by-purpose.md)
 - [A history that is small enough to keep, carry and check](lab-history.md)
 - [Real lines in the lab](lab-real-lines.md)
+- [A hidden address keeps its middle hops](lasting-middle-hops.md)
 - [Doing less when everybody is late](lateness.md)
 - [Leaving dead and narrowed relays sooner](leaving-bad-relays-sooner.md)
 - [Acks, keepalives, dead neighbours and roaming](link-acks-and-liveness.md)

@@ -6,6 +6,7 @@ Written by `scripts/journal-index`.
 - [The audit's plans, changes and runs](audit-runs.md)
 - [Existing tests, models and rules that changed since 9300dcf1](changed-tests-after-9300dcf1.md)
 - [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
+- [The tests that changed after ca6302b1](changed-tests-after-ca6302b1.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
 - [Tests changed for a busy address](changed-tests-busy-address.md)
 - [Tests that changed when mat2 was replaced](changed-tests-cleaning.md)
@@ -54,6 +55,7 @@ Written by `scripts/journal-index`.
 - [From four checkers to one harness](one-harness.md)
 - [The promise checkers' special plans, and how their rules changed](promise-checkers.md)
 - [Checks of every promise, on real processes](promise-checks.md)
+- [The store's and the newsroom's searches, from seed 6300000](searches-from-6300000.md)
 - [A second reader](second-reader.md)
 - [A second reading of bridges, cleaning and the new parsers](second-reading-of-bridges-and-parsers.md)
 - [A second reading of drops, sleep and the chat](second-reading-of-drops-and-chat.md)
@@ -64,6 +66,7 @@ Written by `scripts/journal-index`.
 - [A second reading of the readers' own fixes](second-reading-of-the-readers-fixes.md)
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)
 - [What three testers checked at bac96f4a, and their leads](testers-leads-after-bac96f4a.md)
+- [What seven testers and the fuzzer checked after ca6302b1, and their leads](testers-leads-after-ca6302b1.md)
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
 - [Upgrades from the releases, by hand and by test](upgrades-by-hand.md)

@@ -27,7 +27,7 @@ By reading, unless a row says that it was seen. None has been followed up.
 | seats | An old folder's replacement of a seat whose `add-host` is pending does not drain its true holder. Seen: after `add-host` with no `publish`, `--accept-loss` opens without that host |
 | hosts | A full host's copier skips roster entries past a refusal. Seen: with two hosts full, `desk delete` took 81 s |
 | sources | With `--testnet` and no cards, the page may skip its waits and then join by an invitation's public routers |
-| files | Seen with the cleaner alone: half of a WAV, FLAC, MP3 or AVI file passes as whole. A superscript that a later style cancels still makes 105 into 10^5 |
+| files | Seen with the cleaner alone: half of a WAV, FLAC, MP3 or AVI file passes as whole. A superscript that a later style cancels still makes 105 into 10^5. A header that no page shows is asked about only if the file says that it has one page |
 | chat | The notice of a gap is dropped with a repeated or blocked post |
 
 ## Fuzzing

@@ -151,6 +151,17 @@ abstract class MailStories {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/reused-label-is-renamed.md")
+    void thatStreamKeepsItsLabelOnTheNextConnection() throws Exception {
+        store(Mail.forReader(1, stored(1L, 0, "for the first reader")));
+        store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+        storeAt(MINUTE, Mail.forReader(2, stored(1L, 0, "for the next")));
+        reopen();
+
+        assertThat(Mail.read(store).getLast().message().label()).isEqualTo(1L);
+    }
+
+    @Test
     void aLabelThatWasUsedOnceHoldsThroughRestartsAndAcksOfAPart() throws Exception {
         for (int seq = 0; seq < 3; seq++) store(Mail.forReader(1, stored(1L, seq, "answer")));
 

@@ -482,6 +482,19 @@ class DropStoriesTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/full-disks-hold-back-keyed-mail.md")
+    void andAlsoWhileTheyHaveNone() throws Exception {
+        tell(world -> {
+            world.hasNoRoomForKeys = true;
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            for (int i = 0; i < 2; i++) sender.sendAndWait("s", owner.address(), 0, "key" + i);
+
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1");
+        });
+    }
+
+    @Test
     void anAckFromBeyondAGapSparesTheResendOfWhatHasExpired() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
