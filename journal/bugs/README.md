@@ -16,6 +16,7 @@ Written by `scripts/journal-index`.
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
+- [Nine of 20,000 stories of hosted mail fail, one by a loss](nine-mail-stories-fail.md)
 - [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -52,6 +53,12 @@ class MailSearchTest {
         World.run(
                 seed,
                 world -> assertThat(new DrawnMailStory(world).plain().tell()).isPositive());
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/nine-mail-stories-fail.md")
+    void aStoryThatStillLosesAMessage() throws Exception {
+        World.run(306369, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
     @Test
