@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import javax.imageio.ImageIO;
+import org.hollowmere.newsroom.attachment.cleaning.CleanFiles;
 import org.hollowmere.newsroom.attachment.cleaning.Verdict;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -228,6 +229,40 @@ class RecordingsTest {
         byte[] whole = made(folder, CLIP + FFMPEG + "-i clip.mp4 -c copy -movflags faststart a.mp4", "a.mp4");
 
         assertThat(screen(Arrays.copyOf(whole, whole.length * 2 / 3)).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "wav",
+                "wav -rf64 always",
+                "aiff",
+                "caf",
+                "flac",
+                "mp3",
+                "ogg",
+                "avi",
+                "asf",
+                "flv -ar 44100",
+                "mxf"
+            })
+    void andSoIsHalfOfAnyRecordingThatStatesItsLength(String format) throws IOException {
+        String tracks =
+                (format.matches("(avi|flv|mxf).*") ? PICTURE : "") + "-f lavfi -i anoisesrc=d=1:r=48000:seed=1 ";
+        byte[] whole = made(folder, FFMPEG + tracks.replace("=d=1", "=d=3") + "-f " + format + " a", "a");
+
+        assertThat(CleanFiles.clean(whole).verdict()).isEqualTo(Verdict.CLEANED);
+        assertThat(CleanFiles.clean(Arrays.copyOf(whole, whole.length / 2)).verdict())
+                .isEqualTo(Verdict.NOT_CLEANED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wav", "caf", "flac", "mp3 -q:a 2", "ogg", "avi", "asf", "flv -ar 44100"})
+    void butNotOneThatWasWrittenToAPipe(String format) throws IOException {
+        String silenceFirst = "-f lavfi -i anoisesrc=d=3:r=48000:seed=1,adelay=3000 ";
+        byte[] whole = made(folder, FFMPEG + silenceFirst + "-f " + format + " - | cat > a", "a");
+
+        assertThat(CleanFiles.clean(whole).verdict()).isEqualTo(Verdict.CLEANED);
     }
 
     @Test

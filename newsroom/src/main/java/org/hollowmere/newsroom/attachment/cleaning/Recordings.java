@@ -45,12 +45,17 @@ final class Recordings {
     private static final Pattern LEADING_CROP =
             Pattern.compile("(frame_crop|conf_win)_(top|left)_offset +[01]+ = [1-9]");
     private static final Pattern CUT_SHORT = Pattern.compile("partial file|File ended prematurely");
+    private static final Pattern SECONDS = Pattern.compile("(?m)^(start_time|duration)=(\\d+\\.\\d+)$");
+    private static final Set<String> STATE_DURATION = Set.of("wav", "aiff", "flac", "mp3", "flv", "mxf");
     private static final Pattern STRUCTURE =
             Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration|alpha_mode");
     private static final Set<String> STILLS = Set.of("mjpeg", "png", "bmp", "gif", "tiff", "webp");
 
     /** An encoder of sound begins with a few packets that are not played. */
     private static final int MAX_PRIMING_PACKETS = 4;
+
+    /** Containers count the silence that encoders add in different ways. */
+    private static final double MAX_PADDING_SECONDS = 0.5;
 
     /** An encoder fills a picture up to whole blocks. */
     private static final int MAX_PADDING_PIXELS = 15;
@@ -161,9 +166,11 @@ final class Recordings {
         Path copy = cleaning.scratch.newName("");
         Set<Track> copied = copiedOf(kept, container, original, cleaning.scratch);
         // Otherwise half of a video, such as one that is still being copied from a phone, would pass for a whole one.
-        if (CUT_SHORT
-                .matcher(cleaning.scratch.run(command(original, kept, copied, container, copy)))
-                .find()) {
+        if (Truncation.isCutShort(original, file.ending())
+                || CUT_SHORT
+                        .matcher(cleaning.scratch.run(command(original, kept, copied, container, copy)))
+                        .find()
+                || (STATE_DURATION.contains(file.ending()) && endsEarly(copy, original, cleaning.scratch))) {
             throw new HeldBack(Verdict.NOT_CLEANED);
         }
         if (!probe(copy, cleaning.scratch, (_, _) -> {}).stream().allMatch(Track::hasPlainHeader)) {
@@ -174,6 +181,24 @@ final class Recordings {
         long length = Files.size(copy);
         Files.delete(copy);
         return new Copy(container.name().toLowerCase(Locale.ROOT), length, content, null);
+    }
+
+    private static boolean endsEarly(Path copy, Path original, Scratch scratch) throws IOException {
+        return statedSeconds(copy, scratch) + MAX_PADDING_SECONDS < statedSeconds(original, scratch);
+    }
+
+    /** NaN if the file does not say. */
+    private static double statedSeconds(Path file, Scratch scratch) throws IOException {
+        var command = new ArrayList<>(List.of("ffprobe", "-show_entries", "format=start_time,duration"));
+        command.addAll(ONLY_THIS_FILE);
+        command.set(command.indexOf("error"), "warning");
+        command.add(file.toString());
+        String printed = scratch.run(command);
+        if (printed.contains("Estimating duration")) return Double.NaN;
+        Map<String, Double> times = SECONDS.matcher(printed)
+                .results()
+                .collect(Collectors.toMap(time -> time.group(1), time -> Double.valueOf(time.group(2))));
+        return times.getOrDefault("duration", Double.NaN) - times.getOrDefault("start_time", 0.0);
     }
 
     /** Those that need not be encoded again. It readies their headers. */
