@@ -24,11 +24,8 @@ final class HiddenInOpenDocument implements XmlWalk {
     private static final String BEHIND = "colour behind";
 
     private final Cleaning cleaning;
-    private final boolean hasOnePage;
+    private final OpenDocumentHeaders headers;
     private final OpenDocumentShapes shapes;
-
-    /** The words of the last header or footer that is not only for a first page. */
-    private final StringBuilder margin = new StringBuilder();
 
     /** All the attributes of each style and of its properties. */
     private final Map<String, Map<String, String>> styles = new HashMap<>();
@@ -42,18 +39,19 @@ final class HiddenInOpenDocument implements XmlWalk {
     private int column;
     private final StringBuilder cellText = new StringBuilder();
 
-    private HiddenInOpenDocument(boolean hasOnePage, Cleaning cleaning) {
-        this.hasOnePage = hasOnePage;
+    private HiddenInOpenDocument(Cleaning cleaning) {
+        headers = new OpenDocumentHeaders(this::property);
         this.cleaning = cleaning;
         shapes = new OpenDocumentShapes(this::property, cleaning);
     }
 
-    static void find(Map<String, byte[]> copy, boolean hasOnePage, Cleaning cleaning) throws XMLStreamException {
-        var search = new HiddenInOpenDocument(hasOnePage, cleaning);
+    static void find(Map<String, byte[]> copy, String pageCount, Cleaning cleaning) throws XMLStreamException {
+        var search = new HiddenInOpenDocument(cleaning);
         for (String name : List.of("styles.xml", "content.xml")) {
             byte[] part = copy.get(name);
             if (part != null) search.walk(part);
         }
+        search.headers.askAboutUnshown(pageCount, cleaning);
         // A chart or a formula shows all that it has.
         XmlWalk embedded = tag -> {
             if (tag.name().matches("spreadsheet|text|presentation|drawing") && tag.isBelow("body")) {
@@ -83,15 +81,6 @@ final class HiddenInOpenDocument implements XmlWalk {
         switch (tag.name()) {
             case "layer" -> {
                 if (tag.get("display").matches("none|printer")) hiddenLayers.add(tag.get("name"));
-            }
-            case "header", "footer" -> margin.setLength(0);
-            case "header-left", "footer-left" -> hideIf(hasOnePage, tag, Hidden.HEADERS);
-            case "header-first", "footer-first" -> {
-                if (hasOnePage
-                        && !tag.get("display").equals("false")
-                        && margin.codePoints().anyMatch(Character::isLetter)) {
-                    cleaning.ask(Hidden.HEADERS, margin.toString());
-                }
             }
             case "table" -> {
                 columns.clear();
@@ -133,13 +122,14 @@ final class HiddenInOpenDocument implements XmlWalk {
             }
         }
         shapes.start(tag);
+        headers.start(tag);
         if (!style.isEmpty()) applyStyle(tag, style);
     }
 
     @Override
     public void text(Tag tag, String text) {
         if (tag.isWithin("table-cell")) cellText.append(text);
-        if (tag.isWithin("header") || tag.isWithin("footer")) margin.append(text);
+        headers.text(tag, text);
         String hidden = tag.inherited(HIDDEN_AS);
         String behind = tag.inherited(BEHIND);
         shapes.text(tag, text, behind.startsWith("#") ? "" : tag.inherited(LETTERS));

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
@@ -63,8 +62,6 @@ final class OfficeFiles {
                     + "|(comments\\w*|people|webSettings|stylesWithEffects|intelligence\\d*|calcChain|presProps|viewProps"
                     + "|commentAuthors|authors|revisionInfo)\\.xml)");
 
-    private static final Pattern AT_MOST_A_PAGE_NUMBER = Pattern.compile("(\\p{L}{1,6} \\d)?\\P{L}*");
-
     private static final Pattern RELATIONSHIPS = Pattern.compile("(.*/|)_rels/([^/]*)\\.rels");
 
     private final Map<String, byte[]> original;
@@ -78,13 +75,15 @@ final class OfficeFiles {
     private final Set<String> behindSlides = new HashSet<>();
 
     private final BitSet usedStrings = new BitSet();
+    private final WordHeaders headers;
     private final WordStories stories;
 
     /** By the folder of the document, or of an object in it. */
     private final Map<String, OpenDocumentUses> uses = new HashMap<>();
 
     private OfficeFiles(Map<String, byte[]> original, Cleaning cleaning) throws IOException {
-        stories = new WordStories(original, cleaning);
+        headers = new WordHeaders(original);
+        stories = new WordStories(headers, cleaning);
         this.original = original;
         this.cleaning = cleaning;
     }
@@ -145,22 +144,14 @@ final class OfficeFiles {
 
     private void askAboutHidden() throws IOException, XMLStreamException {
         OpenDocumentUses own = uses.get("");
-        if (own != null) HiddenInOpenDocument.find(copy, own.hasOnePage(), cleaning);
+        if (own != null) HiddenInOpenDocument.find(copy, own.pageCount(), cleaning);
         else HiddenInOpenXml.find(copy, cleaning);
         OpenXmlShapes.find(copy, part -> relationshipsOf(part).values(), cleaning);
         UnshownWords.find(copy, cleaning);
         boolean isWorkbook = copy.containsKey("xl/workbook.xml")
                 || new String(original.getOrDefault("mimetype", new byte[0]), UTF_8).contains("spreadsheet");
         ChartData.find(copy, isWorkbook, cleaning);
-        for (String id : stories.headersOfAbsentPages()) {
-            byte[] header = copy.get(relationshipsOf("word/document.xml").getOrDefault(id, ""));
-            String words = header == null
-                    ? ""
-                    : XmlTree.all(XmlTree.parse(header), "t").stream()
-                            .map(Element::getTextContent)
-                            .collect(Collectors.joining());
-            if (!AT_MOST_A_PAGE_NUMBER.matcher(words).matches()) cleaning.ask(Hidden.HEADERS, words);
-        }
+        headers.askAboutUnshown(relationshipsOf("word/document.xml"), copy, cleaning);
     }
 
     private static boolean isAccountedFor(String name) {

@@ -23,7 +23,7 @@ final class OpenDocumentUses implements XmlWalk {
 
     private boolean hasMasterPage;
     private boolean hasBegun;
-    private boolean hasOnePage;
+    private String pageCount = "";
     private String title = "";
 
     OpenDocumentUses(Map<String, byte[]> parts, String folder) throws XMLStreamException {
@@ -44,9 +44,9 @@ final class OpenDocumentUses implements XmlWalk {
         return stylesOfTrackedRows;
     }
 
-    /** As it was counted when it was saved. */
-    boolean hasOnePage() {
-        return hasOnePage;
+    /** As it was counted when it was saved, or empty. */
+    String pageCount() {
+        return pageCount;
     }
 
     String title() {
@@ -67,7 +67,7 @@ final class OpenDocumentUses implements XmlWalk {
         }
         switch (tag.name()) {
             case "user-field-get", "user-field-input" -> used.add(tag.get("name"));
-            case "document-statistic" -> hasOnePage = tag.get("page-count").equals("1");
+            case "document-statistic" -> pageCount = tag.get("page-count");
             case "master-page" -> {
                 used.add(tag.get("next-style-name"));
                 if (!hasMasterPage) defaultPages.add(tag.get("name"));

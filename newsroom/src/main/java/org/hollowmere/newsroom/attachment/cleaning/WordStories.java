@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.w3c.dom.Element;
 
@@ -22,22 +21,14 @@ final class WordStories {
     private static final Pattern STORY = Pattern.compile("word/(document|footnotes|endnotes|header|footer)\\d*\\.xml");
 
     private final Cleaning cleaning;
-    private final boolean evenPagesDiffer;
-    private final boolean hasOnePage;
-    private final Set<String> headersOfAbsentPages = new TreeSet<>();
+    private final WordHeaders headers;
 
     /** Such as "footnoteReference 2". */
     private final Set<String> citedNotes = new HashSet<>();
 
-    WordStories(Map<String, byte[]> parts, Cleaning cleaning) throws IOException {
+    WordStories(WordHeaders headers, Cleaning cleaning) {
+        this.headers = headers;
         this.cleaning = cleaning;
-        byte[] counts = parts.get("docProps/app.xml");
-        hasOnePage = counts != null
-                && child(XmlTree.parse(counts), "Pages")
-                        .filter(pages -> pages.getTextContent().equals("1"))
-                        .isPresent();
-        byte[] settings = parts.get("word/settings.xml");
-        evenPagesDiffer = settings != null && isOn(XmlTree.parse(settings), "evenAndOddHeaders");
     }
 
     static boolean includes(String part) {
@@ -48,11 +39,6 @@ final class WordStories {
         return child(properties, path)
                 .filter(flag -> !attribute(flag, "val").matches("0|false|off"))
                 .isPresent();
-    }
-
-    /** Their ids. They are not dropped, since the count of pages may be outdated. */
-    Set<String> headersOfAbsentPages() {
-        return headersOfAbsentPages;
     }
 
     byte[] asShown(byte[] part) throws IOException {
@@ -74,7 +60,7 @@ final class WordStories {
         cells.values().forEach(deleted::add);
         WordFields.freeze(story, deleted);
         removeUnchosenEntries(story);
-        removeUnusedHeaders(story);
+        headers.removeUnused(story);
         for (Element mark : all(story, "footnoteReference", "endnoteReference")) {
             citedNotes.add(mark.getLocalName() + " " + attribute(mark, "id"));
         }
@@ -113,30 +99,5 @@ final class WordStories {
                         && !shown.equals(attribute(entry, "displayText").strip())) remove(entry);
             }
         }
-    }
-
-    /** Word keeps the headers of first and even pages when they are switched off. A section inherits those it lacks. */
-    private void removeUnusedHeaders(Element story) {
-        var unused = new HashSet<>(all(story, "headerReference", "footerReference"));
-        var inForce = new HashMap<String, Element>();
-        for (Element section : all(story, "sectPr")) {
-            for (Element own : all(section, "headerReference", "footerReference")) {
-                inForce.put(own.getLocalName() + attribute(own, "type"), own);
-            }
-            for (Element reference : inForce.values()) {
-                boolean shown = switch (attribute(reference, "type")) {
-                    case "first" -> isOn(section, "titlePg");
-                    case "even" -> evenPagesDiffer;
-                    default -> true;
-                };
-                if (shown) unused.remove(reference);
-                if (shown
-                        && hasOnePage
-                        && !attribute(reference, "type").equals(isOn(section, "titlePg") ? "first" : "default")) {
-                    headersOfAbsentPages.add(attribute(reference, "id"));
-                }
-            }
-        }
-        unused.forEach(XmlTree::remove);
     }
 }
