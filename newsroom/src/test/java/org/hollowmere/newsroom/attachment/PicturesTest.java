@@ -72,6 +72,15 @@ class PicturesTest {
         }
     }
 
+    /** Its decoder would make tables for all those tiles before it told the size. */
+    @Test
+    void aJpeg2000PictureWithADamagedWidthIsNotOpened() throws IOException {
+        byte[] picture = made(folder, "convert-im6 -size 64x64 xc:blue -type TrueColor a.jp2", "a.jp2");
+        picture[new String(picture, ISO_8859_1).indexOf("jp2c") + 13] = 0x7f;
+
+        assertThat(screen(picture).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
     @Test
     void soDoesAnIphonesPhotograph() throws IOException {
         try (Screening screening = screen(

@@ -166,6 +166,7 @@ final class Pictures {
     }
 
     static ImageReader readerOf(byte[] file, String ending) throws IOException {
+        if (ending.equals("jp2") && Jpeg2000.claimsTooMuch(file)) throw new HeldBack(Verdict.NOT_CLEANED);
         ImageReader reader = ending.equals("jp2")
                 ? new J2KImageReaderSpi().createReaderInstance()
                 : plugin(

@@ -1,9 +1,11 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.pdfbox.contentstream.PDContentStream;
+import org.apache.pdfbox.cos.COSArray;
 import org.apache.pdfbox.cos.COSBase;
 import org.apache.pdfbox.cos.COSDictionary;
 import org.apache.pdfbox.cos.COSName;
@@ -50,6 +52,18 @@ final class StrictPdfParser extends PDFParser {
     @Override
     protected COSBase parseDirObject() throws IOException {
         return keys.value(super::parseDirObject);
+    }
+
+    @Override
+    protected COSStream parseCOSStream(COSDictionary dictionary) throws IOException {
+        COSStream stream = super.parseCOSStream(dictionary);
+        COSBase filters = dictionary.getItem(COSName.FILTER);
+        if (COSName.JPX_DECODE.equals(filters instanceof COSArray list && list.size() == 1 ? list.get(0) : filters)) {
+            try (InputStream picture = stream.createRawInputStream()) {
+                if (Jpeg2000.claimsTooMuch(picture.readAllBytes())) throw new HeldBack(Verdict.NOT_DRAWN);
+            }
+        }
+        return stream;
     }
 
     @Override
