@@ -13,8 +13,30 @@ record Receiver(ChatFile file) {
     Optional<History.Message> receive(Event.Message message, @Nullable String replyTo, boolean followsGap)
             throws IOException {
         Post post = Post.of(message);
-        if (isRepeat(message.from(), post)) return Optional.empty();
-        Contact sender = file.book.meet(message.from());
+        Optional<History.Message> filed =
+                isRepeat(message.from(), post) ? Optional.empty() : receiveNew(message.from(), post, replyTo);
+        Optional<Contact> sender = followsGap ? file.book.withKey(message.from()) : Optional.empty();
+        if (sender.isPresent() && filed.isPresent()) file.history.markGapBefore(sender.get(), post);
+        else if (sender.isPresent()) markGapAlone(sender.get(), post);
+        return filed;
+    }
+
+    /** A message with no words stands in for the discarded post, unless the loss is known or is none. */
+    private void markGapAlone(Contact sender, Post discarded) throws IOException {
+        var notice =
+                new Post(discarded.id() + "/gap", Post.Kind.TEXT, "", Post.NO_NUMBER, List.of(), "", 0, 1, new byte[0]);
+        boolean isKnown = isRepeat(sender.key(), notice)
+                || file.history
+                        .find(sender.id(), discarded.id())
+                        .filter(History.Message::followsGap)
+                        .isPresent();
+        if (isKnown || sender.blocked() || file.receipts.covers(sender, discarded.number() - 1)) return;
+        file.history.add(sender, sender.id(), notice);
+        file.history.markGapBefore(sender, notice);
+    }
+
+    private Optional<History.Message> receiveNew(String from, Post post, @Nullable String replyTo) throws IOException {
+        Contact sender = file.book.meet(from);
         Optional<Contact> group = file.book.withKey(post.group()).filter(Contact::isGroup);
         boolean isBlocked = sender.blocked() || group.filter(Contact::blocked).isPresent();
         // Streams have no order among them, and an older message may name hosts that its sender has left.
@@ -43,7 +65,6 @@ record Receiver(ChatFile file) {
                 if (heedLeaving(sender, post)) save(group.orElseThrow(), sender, post);
             }
         }
-        if (followsGap) file.history.markGapBefore(sender, post);
         return file.history.find(sender.id(), post.id());
     }
 

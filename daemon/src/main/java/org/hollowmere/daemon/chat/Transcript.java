@@ -26,7 +26,10 @@ record Transcript(ChatFile file) {
                 ? " to " + contact.name()
                 : message.group().isEmpty() ? "" : " to a group that you are not both in";
         String line = "[%d] %s %s%s%s".formatted(message.id(), TIME.format(message.time()), author, to, body(message));
-        if (message.followsGap()) return "Something from " + author + " has expired unread, or is lost.\n" + line;
+        if (message.followsGap()) {
+            String notice = "Something from " + author + " has expired unread, or is lost.";
+            return message.kind() == Post.Kind.TEXT && message.text().isEmpty() ? notice : notice + "\n" + line;
+        }
         return isOurs ? line + "\n    " + state(message) : line;
     }
 

@@ -147,6 +147,20 @@ class ChatTest extends ThreePeople {
     }
 
     @Test
+    void aLossIsToldOfThoughThePostBehindItIsDiscarded() throws Exception {
+        ada.types("/group #desk ben");
+        ben.awaits(1);
+        ben.types("/block #desk");
+        ada.types("/to ben", "Expires", "/to #desk", "Discarded", "/to ben", "After");
+        drops.waitingAt(ben.card()).removeFirst();
+        drops.waitingAt(ben.card()).getFirst().put("gap", true);
+
+        assertThat(ben.typesUntil("After"))
+                .containsOnlyOnce("Something from ada has expired unread")
+                .doesNotContain("Discarded");
+    }
+
+    @Test
     void whatABlockHasDiscardedIsNeverCalledReceived() throws Exception {
         ada.types("/group #desk ben");
         ben.awaits(1);
