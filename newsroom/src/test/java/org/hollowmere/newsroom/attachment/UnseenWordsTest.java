@@ -80,6 +80,12 @@ class UnseenWordsTest {
     static List<Named<byte[]>> sentWithoutTheName() throws IOException {
         return List.of(
                 named("an unchosen entry", odt("<list-item xmlns='urn:office:xmlns:loext:1.0' value='Novak'/>")),
+                named(
+                        "a picture in a condition's other branch",
+                        docx(
+                                "<w:p><w:r><w:fldChar w:fldCharType='begin'/>"
+                                        + "<w:instrText>IF 1 = 2</w:instrText><w:pict><textpath string='Novak'/></w:pict>"
+                                        + "<w:fldChar w:fldCharType='separate'/><w:t>Boss</w:t><w:fldChar w:fldCharType='end'/></w:r></w:p>")),
                 named("a field's default", docx("<w:textInput><w:default w:val='Novak'/></w:textInput>")),
                 named(
                         "a field's list",
@@ -124,6 +130,9 @@ class UnseenWordsTest {
             /* sums */ p * {display:block}           | 12</b>  <i>500
             @media screen { b {margin-right:2em} }   | 12</b> <i>500
             i {vertical-align:super}                 | 12</b><i><sup>500
+            i {vertical-align:0.4em}                 | 12</b><i><sup>500
+            i {vertical-align:-3px}                  | 12</b><i><sub>500
+            i {vertical-align:top;font-size:60%}     | 12</b><i><sup>500
             p {white-space:pre-line;font-family:Jan} | <p style="white-space:pre-wrap">
             *, ::before {border:0 solid #e5e7eb}     | 12</b><i>500
             b {border:none red 1pt;vertical-align:top} | 12</b><i>500
@@ -139,6 +148,21 @@ class UnseenWordsTest {
         assertThat(CleanFiles.clean(page.getBytes(UTF_8)).copy())
                 .asString(UTF_8)
                 .contains(copy);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<style>i {vertical-align:super} p i {vertical-align:baseline}</style><p>10<i>5",
+                "<style>i {vertical-align:sub}</style>10<i style='vertical-align:0'>5",
+                "<style>sup {vertical-align:baseline}</style>10<sup>5",
+                "<style>@media print { i {vertical-align:super} }</style>10<i>5",
+                "<style media=print>i {vertical-align:super}</style>10<i>5",
+                "<style>i:hover {vertical-align:super}</style>10<i>5"
+            })
+    void aPageWhoseDigitMayOrMayNotBeRaisedIsHeldBack(String page) {
+        assertThat(CleanFiles.clean(("<html>" + page).getBytes(UTF_8)).verdict())
+                .isEqualTo(Verdict.OTHER_DOCUMENT);
     }
 
     private static String highlighted(String colour, String pen) {

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,8 +17,11 @@ final class PageLayout {
                     + "|(margin|padding|border)(-left|-right|-inline(-start|-end)?)?(-width)?:(?!.*none)([^(]* |calc\\()?[0.]*[1-9].*");
     private static final Pattern CHILDREN_APART = Pattern.compile("display:(flex|grid)");
     private static final Pattern KEEPS_LINES = Pattern.compile("white-space:(pre.*|break-spaces)");
-    private static final Pattern RAISED = Pattern.compile("vertical-align:super");
-    private static final Pattern LOWERED = Pattern.compile("vertical-align:sub");
+    private static final Pattern ALIGNED = Pattern.compile("vertical-align:.*");
+    private static final Pattern SIZED = Pattern.compile("font(-size)?:(?!100%|inherit).*");
+
+    /** A pixel or two only line letters up. */
+    private static final String SHIFT = "(?![0-2](\\.\\d*)?px|0?\\.[01]\\d*r?em)[0.]*[1-9].*";
 
     private PageLayout() {}
 
@@ -34,18 +39,54 @@ final class PageLayout {
             Element holder = element.isBlock() ? element : wrapContent(element, "span");
             holder.attr("style", "white-space:pre-wrap");
         }
-        with(RAISED, rules).stream().filter(own -> !own.isBlock()).forEach(own -> wrapContent(own, "sup"));
-        with(LOWERED, rules).stream().filter(own -> !own.isBlock()).forEach(own -> wrapContent(own, "sub"));
+        raiseAndLower(rules);
+    }
+
+    /** Where rules disagree, only a browser knows whether the page says 105 or 10 to the 5th. */
+    private static void raiseAndLower(List<PageRule> rules) {
+        var sized = new HashSet<Element>();
+        for (PageRule rule : having(SIZED, rules)) sized.addAll(rule.elements().orElse(List.of()));
+        var tags = new LinkedHashMap<Element, String>();
+        for (PageRule rule : having(ALIGNED, rules)) {
+            String alignment = rule.value("vertical-align");
+            if (rule.elements().isEmpty() && !tagFor(alignment, false).isEmpty()) throw notUnderstood(rule);
+            for (Element element : rule.elements().orElse(List.of())) {
+                if (element.isBlock() || !element.hasText()) continue;
+                String tag = tagFor(alignment, sized.contains(element) || element.is("sup, small"));
+                if (rule.isConditional()) tags.putIfAbsent(element, ownTag(element));
+                boolean cancelsOwn = !ownTag(element).isEmpty() && !tag.equals(ownTag(element));
+                if (cancelsOwn || !tags.computeIfAbsent(element, _ -> tag).equals(tag)) throw notUnderstood(rule);
+            }
+        }
+        tags.forEach((element, tag) -> {
+            if (!tag.equals(ownTag(element))) wrapContent(element, tag);
+        });
+    }
+
+    /** Empty for letters that stay on the line. */
+    private static String tagFor(String alignment, boolean hasOwnSize) {
+        if (alignment.matches("super|\\+?" + SHIFT) || (hasOwnSize && alignment.endsWith("top"))) return "sup";
+        return alignment.matches("sub|-" + SHIFT) ? "sub" : "";
+    }
+
+    private static String ownTag(Element element) {
+        return element.is("sup, sub") ? element.normalName() : "";
     }
 
     private static Set<Element> with(Pattern style, List<PageRule> rules) {
         var found = new LinkedHashSet<Element>();
-        for (PageRule rule : rules) {
-            if (rule.styles().stream().noneMatch(style.asMatchPredicate())) continue;
-            found.addAll(rule.elements()
-                    .orElseThrow(() -> new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_style", rule.describe())));
-        }
+        for (PageRule rule : having(style, rules)) found.addAll(rule.elements().orElseThrow(() -> notUnderstood(rule)));
         return found;
+    }
+
+    private static List<PageRule> having(Pattern style, List<PageRule> rules) {
+        return rules.stream()
+                .filter(rule -> rule.styles().stream().anyMatch(style.asMatchPredicate()))
+                .toList();
+    }
+
+    private static HeldBack notUnderstood(PageRule rule) {
+        return new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_style", rule.describe());
     }
 
     private static Element wrapContent(Element element, String tag) {

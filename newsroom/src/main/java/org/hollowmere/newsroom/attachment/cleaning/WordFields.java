@@ -47,7 +47,8 @@ final class WordFields {
             remove(field);
         }
         var open = new ArrayDeque<Field>();
-        for (Element piece : all(story, "fldChar", "instrText", "t")) {
+        for (Element piece : all(story)) {
+            if (!is(piece.getParentNode(), "r") || is(piece, "rPr")) continue;
             String mark = attribute(piece, "fldCharType");
             if (mark.equals("begin")) open.push(new Field());
             Field field = open.peek();
@@ -67,7 +68,11 @@ final class WordFields {
     }
 
     private static void end(Field field, ArrayDeque<Field> open, DeletedRows deleted) {
-        String shown = field.result.isEmpty() ? "" : field.result.getFirst().getTextContent();
+        String shown = field.result.stream()
+                .filter(piece -> is(piece, "t"))
+                .findFirst()
+                .map(Element::getTextContent)
+                .orElse("");
         boolean frozen = freezes(field.instruction.toString(), shown, deleted) || field.drawsOnFrozen;
         if (frozen) field.unseen.forEach(XmlTree::remove);
         Field outer = open.peek();
