@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -33,7 +32,6 @@ import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.source.VisitGap;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.store.platform.Futures;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -118,32 +116,24 @@ final class TipCommand {
             RandomDelay beforeCalling = waits.choose(RandomDelay.BEFORE_CALLING, joining);
             VisitGap gap = VisitGap.of(joining, beforeCalling);
             ClientRouter.checkCards(joining);
-            while (!gap.untilNext().isZero()) pause(gap.untilNext(), "waiting_to_start");
+            var pauses = new SourceWaits(System.err::println);
+            pauses.beforeStarting(gap);
             try (ClientRouter router = ClientRouter.start(joining, new byte[0])) {
                 gap.onStarted(router::isRunning);
                 output.progress(Text.of("connecting"));
                 var keys = CompletableFuture.supplyAsync(() -> phrase.stretch(invitation.newsroom()));
                 HostGroup hosts = router.reach(invitation);
                 if (router.isTooSmallToHideIn()) onSmallNetwork(Text.of("small_network_warning"));
-                pause(beforeCalling.draw(), "waiting_to_call");
-                DirectoryView view = hosts.viewDirectory(1);
-                output.progress(Text.of(
-                        "newsroom_line",
-                        view.directory().roster().terms().name(),
-                        invitation.newsroom().fingerprint()));
-                work.run(new SourceSession(hosts, view, keys.join()));
-                pause(waits.choose(RandomDelay.BEFORE_LEAVING, joining).draw(), "waiting_to_leave");
-            }
-        }
-
-        /** Programs are told too, or a script's author would take the wait for a fault. */
-        private static void pause(Duration duration, String explanation) throws Problem {
-            if (duration.isZero()) return;
-            System.err.println(Text.of(explanation, Text.clock(duration)));
-            try {
-                Futures.sleep(duration);
-            } catch (InterruptedIOException _) {
-                throw Text.problem("stopped");
+                Duration stay =
+                        waits.choose(RandomDelay.BEFORE_LEAVING, joining).draw();
+                pauses.around(beforeCalling.draw(), stay, () -> {
+                    DirectoryView view = hosts.viewDirectory(1);
+                    output.progress(Text.of(
+                            "newsroom_line",
+                            view.directory().roster().terms().name(),
+                            invitation.newsroom().fingerprint()));
+                    work.run(new SourceSession(hosts, view, keys.join()));
+                });
             }
         }
     }

@@ -146,6 +146,10 @@ public final class SourcePages implements LocalSite.Pages {
         BootstrapOptions chosen = bridgesText.isBlank()
                 ? joining
                 : joining.through(Bridges.parse(bridgesText, Text.of("source_bridges_source")));
+        if (consented
+                && joining.isPrivateNetwork()
+                && !joining.by(invitation.routers()).isPrivateNetwork())
+            throw Text.problem("public_routers_on_testnet");
         waiting = null;
         newsroom = null;
         if (router != null) router.close();
@@ -157,7 +161,7 @@ public final class SourcePages implements LocalSite.Pages {
         planned = null;
         try {
             ClientRouter.checkCards(visit.joining);
-            if (!atOnce && !gap.untilNext().isZero()) {
+            if (!atOnce && !gap.tryBegin()) {
                 planned = visit;
             } else {
                 ClientRouter started = ClientRouter.start(visit.joining, new byte[0], witnesses);

@@ -20,6 +20,9 @@ public final class VisitGap {
     /** How often a running visit says so. The gap has that much to spare, since a kill leaves no last word. */
     private static final Duration HEARTBEAT = Duration.ofSeconds(5);
 
+    /** Far longer than a program takes from finding the way free to saying that it begins. */
+    private static final Duration CONTEST = Duration.ofSeconds(1);
+
     /** When this user's programs last had a router running. */
     interface Memory {
         Optional<Long> read();
@@ -59,6 +62,15 @@ public final class VisitGap {
         long shared = memory.read().orElse(lastVisit);
         long now = nanoTime.getAsLong();
         return gap.minusNanos(Math.clamp(Math.min(now - lastVisit, now - shared), 0, gap.toNanos()));
+    }
+
+    /** Whether a visit may begin. Of programs whose waits end together one may, by Fischer's mutual exclusion. */
+    public boolean tryBegin() throws InterruptedIOException {
+        if (gap.isZero()) return true;
+        if (!untilNext().isZero()) return false;
+        mark();
+        Futures.sleep(CONTEST);
+        return memory.read().orElse(lastVisit) == lastVisit;
     }
 
     /** Counts as a visit for as long as the router runs, whether or not anybody answers it. */

@@ -82,6 +82,28 @@ class VisitGapTest {
     }
 
     @Test
+    void ofTwoWhoseWaitsEndTogetherOnlyTheLastToSaySoBegins() throws Exception {
+        var overtaken = new VisitGap.Memory() {
+            @Override
+            public Optional<Long> read() {
+                return keyring.read();
+            }
+
+            @Override
+            public void write(long nanos) {
+                keyring.write(nanos + 1);
+            }
+        };
+        var loser = new VisitGap(GAP, overtaken, DAY, () -> now);
+
+        assertThat(loser.tryBegin()).isFalse();
+        assertThat(loser.untilNext()).isEqualTo(GAP);
+        pass(DAY);
+        assertThat(run(DAY).tryBegin()).isTrue();
+        assertThat(run(DAY).tryBegin()).as("though the first has no router yet").isFalse();
+    }
+
+    @Test
     @ExpectedToFail("journal/bugs/witnesses-are-forgotten.md")
     void alsoWithoutAKeyring() {
         assertThat(waitBeside(runWithoutKeyring(), runWithoutKeyring())).isEqualTo(GAP);

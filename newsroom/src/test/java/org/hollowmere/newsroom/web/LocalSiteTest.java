@@ -57,6 +57,19 @@ class LocalSiteTest {
         }
     }
 
+    /** No router starts with a single card, so nothing can be sent to this one. */
+    @Test
+    void pagesWithAPrivateNetworksSafeguardsDoNotJoinAPublicOne() throws Exception {
+        String card = RouterInfo.introduction(
+                        new Seed(new byte[Seed.SIZE]), Endpoint.ipv4(0x0b000001, 1), new SodiumCrypto())
+                .revealText();
+        String link = new Invitation(INVITATION.newsroom(), INVITATION.hosts(), List.of(card)).link();
+        try (var site = new LocalSite(0, new SourcePages(NOWHERE, ""))) {
+            assertThat(curl(site.revealUrl() + "invitation", "-d", "use-its-routers=yes&invitation=" + link))
+                    .contains("without --testnet");
+        }
+    }
+
     @Test
     void anInvitationsRoutersAreNotContactedWithoutConsent() throws Exception {
         try (var router = DatagramChannel.open();
