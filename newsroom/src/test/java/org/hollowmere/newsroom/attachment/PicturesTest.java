@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import javax.imageio.ImageIO;
+import org.hollowmere.newsroom.attachment.cleaning.CleanFiles;
 import org.hollowmere.newsroom.attachment.cleaning.Verdict;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,22 @@ class PicturesTest {
         picture[new String(picture, ISO_8859_1).indexOf("jp2c") + 13] = 0x7f;
 
         assertThat(screen(picture).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
+    /** OpenDocument measures a crop by it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a.png", "a.jpg", "a.bmp", "a.tiff"})
+    void aPictureInADocumentKeepsItsResolution(String file) throws IOException {
+        byte[] scan = made(folder, CORNERS + "-type TrueColor -units PixelsPerInch -density 254 " + file, file);
+        byte[] document =
+                Packages.odt("<draw:image xlink:href='Pictures/a'/>", "Pictures/a", new String(scan, ISO_8859_1));
+
+        Files.write(
+                folder.resolve("copy"),
+                Samples.members(CleanFiles.clean(document).copy()).get("Pictures/a"));
+
+        assertThat(shell(folder, "identify-im6 -units PixelsPerInch -format '%x %y' copy"))
+                .isEqualTo("254 254");
     }
 
     @Test

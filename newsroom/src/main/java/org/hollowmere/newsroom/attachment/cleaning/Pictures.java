@@ -25,9 +25,16 @@ import javax.imageio.ImageIO;
 import javax.imageio.ImageReader;
 import javax.imageio.ImageWriteParam;
 import javax.imageio.ImageWriter;
+import javax.imageio.metadata.IIOMetadata;
 import javax.imageio.metadata.IIOMetadataNode;
+import javax.imageio.plugins.tiff.BaselineTIFFTagSet;
+import javax.imageio.plugins.tiff.TIFFDirectory;
+import javax.imageio.plugins.tiff.TIFFField;
+import javax.imageio.plugins.tiff.TIFFTag;
+import javax.imageio.plugins.tiff.TIFFTagSet;
 import javax.imageio.stream.MemoryCacheImageInputStream;
 import javax.imageio.stream.MemoryCacheImageOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Cleans a picture by making a new one from its pixels, upright and in sRGB. */
 final class Pictures {
@@ -46,7 +53,7 @@ final class Pictures {
 
     private Pictures() {}
 
-    /** A document says itself which way up its pictures go, so those are not made {@code upright}. */
+    /** A document says itself which way up its pictures go, so those are not made {@code upright}. They keep their {@link Resolution}. */
     static Copy clean(byte[] file, String ending, boolean upright, Cleaning cleaning) throws IOException {
         int orientation = PictureDetails.read(file, cleaning);
         Optional<byte[]> animation = Animations.clean(file, ending);
@@ -55,11 +62,12 @@ final class Pictures {
             return Copy.of(ending, animation.get());
         }
         ImageReader reader = readerOf(file, ending);
-        if (ending.equals("tiff")) return Copy.of(ending, pages(reader));
+        if (ending.equals("tiff")) return Copy.of(ending, pages(reader, !upright));
         BufferedImage image = Pixels.turn(read(reader, 0, ending), upright ? orientation : 1);
         boolean lossy =
                 ending.equals("jpg") || ending.equals("jp2") || (ending.equals("webp") && Animations.isLossy(file));
-        return encode(image, lossy);
+        Copy copy = encode(image, lossy);
+        return upright ? copy : Resolution.of(file, ending).writeInto(copy);
     }
 
     /** Java has no reader of HEVC or AV1, so libheif makes a picture that it can read. That applies the file's rotation. */
@@ -103,7 +111,7 @@ final class Pictures {
         return bytes.toByteArray();
     }
 
-    private static byte[] pages(ImageReader reader) throws IOException {
+    private static byte[] pages(ImageReader reader, boolean keepsResolution) throws IOException {
         int count = reader.getNumImages(true);
         long pixels = 0;
         for (int page = 0; page < count; page++) pixels += (long) reader.getWidth(page) * reader.getHeight(page);
@@ -130,11 +138,26 @@ final class Pictures {
                         Pixels.square(read(reader, page, "tiff"), across / number(tags, TIFF.TAG_Y_RESOLUTION, across));
                 image = Pixels.packed(Pixels.turn(image, (int) number(tags, TIFF.TAG_ORIENTATION, 1)));
                 settings.setCompressionType(image.getType() == BufferedImage.TYPE_BYTE_BINARY ? "CCITT T.6" : "ZLib");
-                writer.writeToSequence(new IIOImage(image, null, null), settings);
+                writer.writeToSequence(
+                        new IIOImage(image, null, keepsResolution ? resolutionOf(tags) : null), settings);
             }
             writer.endWriteSequence();
         }
         return bytes.toByteArray();
+    }
+
+    /** Of the page once its pixels are square. */
+    private static @Nullable IIOMetadata resolutionOf(TIFFImageMetadata tags) {
+        long dots =
+                Math.round(Math.max(number(tags, TIFF.TAG_X_RESOLUTION, 0), number(tags, TIFF.TAG_Y_RESOLUTION, 0)));
+        if (dots <= 0) return null;
+        var known = BaselineTIFFTagSet.getInstance();
+        var kept = new TIFFDirectory(new TIFFTagSet[] {known}, null);
+        for (int side : List.of(TIFF.TAG_X_RESOLUTION, TIFF.TAG_Y_RESOLUTION))
+            kept.addTIFFField(new TIFFField(known.getTag(side), TIFFTag.TIFF_RATIONAL, 1, new long[][] {{dots, 1}}));
+        kept.addTIFFField(new TIFFField(known.getTag(TIFF.TAG_RESOLUTION_UNIT), (long)
+                number(tags, TIFF.TAG_RESOLUTION_UNIT, BaselineTIFFTagSet.RESOLUTION_UNIT_INCH)));
+        return kept.getAsMetadata();
     }
 
     private static double number(TIFFImageMetadata tags, int tag, double otherwise) {
