@@ -142,6 +142,15 @@ class ShownContentTest {
     }
 
     @Test
+    void andSoDoesAFormulaWhoseNameLeadsToAnotherFile() throws IOException {
+        String sheet =
+                "<table-cell formula='of:=Gross*2'><p>8400</p></table-cell><table-cell formula='of:=rates'><p>7</p></table-cell>"
+                        + "<named-expression name='gross' expression='rate+1'/>"
+                        + "<named-expression name='rate' expression='[\"file:///" + SECRET + ".ods\"#$Sheet1.A1]'/>";
+        assertThat(cleaned(odt(sheet))).contains("<table-cell><p>8400", "of:=rates");
+    }
+
+    @Test
     void thePreviewOfATableIsLeftOut() throws IOException {
         String frame =
                 "<draw:frame><table:table>4,200</table:table><draw:image xlink:href='Pictures/1.svm'/></draw:frame>";

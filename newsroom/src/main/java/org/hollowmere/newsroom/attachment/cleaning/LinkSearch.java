@@ -5,8 +5,10 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -32,6 +34,8 @@ final class LinkSearch {
     static final Set<String> BESIDE_TARGET = Set.of("anchor", "location", "display", "tooltip");
 
     private static final Set<String> CELLS = Set.of("c", "table-cell");
+
+    private static final Pattern BETWEEN_NAMES = Pattern.compile("(?U)[^\\w.]+");
 
     /** Elements are numbered in the order of their start tags. */
     record Place(int element, QName attribute) {}
@@ -61,12 +65,22 @@ final class LinkSearch {
 
     private boolean emptiesCell;
 
-    private LinkSearch() {}
+    /** A sheet's names that lose their definitions, in small letters. A formula that uses one must go too. */
+    private final Set<String> lostNames;
+
+    private LinkSearch(Set<String> lostNames) {
+        this.lostNames = lostNames;
+    }
 
     static LinkSearch in(byte[] part) throws XMLStreamException {
-        var search = new LinkSearch();
-        search.read(XmlFilter.read(part));
-        return search;
+        var lostNames = new HashSet<String>();
+        // Names are defined after the cells, and by each other.
+        while (true) {
+            int known = lostNames.size();
+            var search = new LinkSearch(lostNames);
+            search.read(XmlFilter.read(part));
+            if (lostNames.size() == known) return search;
+        }
     }
 
     List<Finding> findings() {
@@ -128,10 +142,19 @@ final class LinkSearch {
             String value = xml.getAttributeValue(i);
             if (OPAQUE_ATTRIBUTES.contains(name) || (hasTarget && BESIDE_TARGET.contains(name))) add(OPAQUE);
             else if (Addresses.inAttribute(xml.getLocalName(), xml.getAttributeName(i), value, external)) add(value);
-            else continue;
+            else if (!usesLostName(name, value)) continue;
+            if (xml.getLocalName().startsWith("named-"))
+                lostNames.add(
+                        String.valueOf(xml.getAttributeValue(null, "name")).toLowerCase(Locale.ROOT));
             inAttributes.add(new Place(number, xml.getAttributeName(i)));
             awaitsValue |= name.equals("formula");
         }
+    }
+
+    private boolean usesLostName(String attribute, String value) {
+        return !lostNames.isEmpty()
+                && (attribute.equals("formula") || attribute.equals("expression"))
+                && BETWEEN_NAMES.splitAsStream(value.toLowerCase(Locale.ROOT)).anyMatch(lostNames::contains);
     }
 
     /** A field within an instruction supplies a piece of it, so they are judged together. */
