@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.attachment;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.newsroom.attachment.Packages.docx;
@@ -9,10 +10,12 @@ import static org.hollowmere.newsroom.attachment.Packages.xml;
 import static org.junit.jupiter.api.Named.named;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.List;
 import org.hollowmere.newsroom.attachment.cleaning.CleanFiles;
 import org.hollowmere.newsroom.attachment.cleaning.Verdict;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -86,6 +89,11 @@ class UnseenWordsTest {
                                 "<w:p><w:r><w:fldChar w:fldCharType='begin'/>"
                                         + "<w:instrText>IF 1 = 2</w:instrText><w:pict><textpath string='Novak'/></w:pict>"
                                         + "<w:fldChar w:fldCharType='separate'/><w:t>Boss</w:t><w:fldChar w:fldCharType='end'/></w:r></w:p>")),
+                named("a signature line", odt("<signatureline suggested-signer-name='Novak'/>")),
+                named("a signature line in Word", docx("<signatureline suggestedsigner='Novak'/>")),
+                named(
+                        "an address that a cell shows",
+                        odt("<table-cell string-value='a@b.example'><p>a@b.example</p></table-cell>")),
                 named("a field's default", docx("<w:textInput><w:default w:val='Novak'/></w:textInput>")),
                 named(
                         "a field's list",
@@ -162,6 +170,36 @@ class UnseenWordsTest {
             })
     void aPageWhoseDigitMayOrMayNotBeRaisedIsHeldBack(String page) {
         assertThat(CleanFiles.clean(("<html>" + page).getBytes(UTF_8)).verdict())
+                .isEqualTo(Verdict.OTHER_DOCUMENT);
+    }
+
+    @Test
+    void anEmailAddressThatOnlyAnAttributeHasIsAskedAbout() throws IOException {
+        assertThat(CleanFiles.clean(odt("<anything owner='jnovak@acme.example'/>"))
+                        .outcome())
+                .contains("“jnovak@acme.example”");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "iso-8859-1, windows-1252, –€4200",
+        "us-ascii, windows-1252, 1½",
+        "iso-8859-9, windows-1254, –€5 ş",
+        "gb2312, GBK, 朱镕基",
+        "shift_jis, windows-31j, ①",
+        "utf-16, UTF-8, £4",
+        "utf-8, UTF-16, £4"
+    })
+    void aPageIsDecodedAsABrowserDoesIt(String label, Charset encoding, String words) {
+        byte[] page = ("<html><meta charset=" + label + "><p>" + words).getBytes(encoding);
+
+        assertThat(CleanFiles.clean(page).copy()).asString(UTF_8).contains("<p>" + words);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1½ tons", "5 <font face=Symbol>m</font>g", "<b style='font:9pt \"Wingdings 2\"'>P</b>"})
+    void aPageWhoseSignsWouldChangeIsHeldBack(String page) {
+        assertThat(CleanFiles.clean(("<html>" + page).getBytes(ISO_8859_1)).verdict())
                 .isEqualTo(Verdict.OTHER_DOCUMENT);
     }
 

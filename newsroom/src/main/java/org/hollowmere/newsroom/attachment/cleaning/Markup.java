@@ -3,7 +3,6 @@ package org.hollowmere.newsroom.attachment.cleaning;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -13,7 +12,6 @@ import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.hollowmere.newsroom.attachment.cleaning.XmlFilter.Action;
-import org.jsoup.Jsoup;
 import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
 import org.jsoup.safety.Cleaner;
@@ -93,7 +91,7 @@ final class Markup {
 
     /** Only text and tables are kept, so a page that shows anything else is held back. */
     static Copy cleanHtml(byte[] file, Cleaning cleaning) throws IOException {
-        Document page = Jsoup.parse(new ByteArrayInputStream(file), null, "");
+        Document page = PageLetters.parse(file);
         page.select("meta[name]").forEach(field -> cleaning.add(field.attr("name"), field.attr("content")));
         if (!page.select("[href]:not([href^=#]), [src]").isEmpty()) throw new HeldBack(Verdict.LINK_REMAINS);
         Element unknown = page.selectFirst(NOT_PLAIN);
@@ -101,6 +99,7 @@ final class Markup {
         List<PageRule> rules = PageRule.allOf(page);
         Optional<String> style = PageStyles.firstThatMatters(page, rules);
         if (style.isPresent()) throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_style", style.get());
+        PageLetters.checkFonts(page, rules);
         page.select("title, rp").remove();
         page.select(OTHER_BLOCKS).tagName("div");
         page.select("xmp, listing, plaintext").tagName("pre");

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ final class OfficeDetails {
     /** OpenDocument's other links are to the file's own parts. */
     private static final Pattern LEAVES_PACKAGE = Pattern.compile("(?s)(\\.\\./|/|[\\w+.-]+:).*");
 
+    private static final Pattern EMAIL =
+            Pattern.compile("(?U)(?<![\\w.+-])[\\w.+-]++@(\\p{L}[\\w-]*+\\.){1,5}\\p{L}{2,}");
+
     private static final Set<String> COMMENT_ELEMENTS = Set.of("annotation", "comment", "threadedComment", "cm");
     private static final Set<String> CHANGE_ELEMENTS = Set.of("ins", "del", "changed-region");
     private static final Set<String> OTHER_ELEMENTS =
@@ -43,6 +47,8 @@ final class OfficeDetails {
 
     private final Set<Finding> found = new LinkedHashSet<>();
 
+    private final Set<String> emailsInAttributes = new LinkedHashSet<>();
+    private final Set<String> emailsInText = new HashSet<>();
     private boolean hasComments;
 
     OfficeDetails(Map<String, byte[]> parts) throws XMLStreamException {
@@ -66,6 +72,12 @@ final class OfficeDetails {
                 .toList();
     }
 
+    List<String> unshownEmails() {
+        return emailsInAttributes.stream()
+                .filter(email -> !emailsInText.contains(email))
+                .toList();
+    }
+
     static boolean leavesPackage(String link) {
         return LEAVES_PACKAGE.matcher(link).matches();
     }
@@ -75,6 +87,7 @@ final class OfficeDetails {
         var field = new StringBuilder();
         while (xml.hasNext()) {
             xml.next();
+            if (xml.isCharacters()) collectEmails(xml.getText(), emailsInText);
             if (xml.isStartElement()) {
                 element = xml.getLocalName();
                 startTag(xml);
@@ -106,6 +119,7 @@ final class OfficeDetails {
         if (comment || CHANGE_ELEMENTS.contains(xml.getLocalName())) add(new Finding(Finding.Kind.COMMENTS, "", ""));
         for (int i = 0; i < xml.getAttributeCount(); i++) {
             String attribute = xml.getAttributeLocalName(i);
+            collectEmails(xml.getAttributeValue(i), emailsInAttributes);
             if (isLocalPath(attribute, xml.getAttributeValue(i))
                     || isLinkToFolder(xml, attribute, xml.getAttributeValue(i))
                     || attribute.equals("author")
@@ -113,6 +127,10 @@ final class OfficeDetails {
                 addName(xml.getAttributeValue(i));
             }
         }
+    }
+
+    private static void collectEmails(String text, Set<String> emails) {
+        if (text.contains("@")) EMAIL.matcher(text).results().forEach(email -> emails.add(email.group()));
     }
 
     /** A number format such as h:\m only looks like one. */

@@ -126,7 +126,9 @@ final class OfficeFiles {
         copyList(MANIFEST, "full-path");
         SavedResults.keep(original, copy);
 
-        new OfficeDetails(copy).names().forEach(name -> cleaning.ask(Hidden.NAMES, name));
+        var left = new OfficeDetails(copy);
+        Stream.concat(left.names().stream(), left.unshownEmails().stream())
+                .forEach(name -> cleaning.ask(Hidden.NAMES, name));
         askAboutHidden();
         var packed = new LinkedHashMap<String, Zip.Packed>();
         // OpenDocument requires that it is first, and not compressed.

@@ -22,6 +22,7 @@ final class OpenDocumentXml implements PartRules {
             "change-end",
             "font-face-src",
             "script",
+            "signatureline",
             "content-validations",
             "table-source",
             "cell-range-source",
