@@ -27,6 +27,9 @@ class UnseenWordsTest {
     private static final String CELL =
             "<sheetData><row><c s='0' t='inlineStr'><is><t>Quay</t></is></c><c s='0'><v>7</v></c></row></sheetData>";
 
+    private static final String LOW_ROW =
+            "<sheetData><row ht='12.8' customHeight='1'><c r='A1' t='inlineStr'><is><t>Drums\n\nQuay</t></is></c></row></sheetData>";
+
     static List<Named<byte[]>> askedAbout() throws IOException {
         return List.of(
                 named("a filter", odt("<table:filter><table:filter-condition table:value='Novak'/></table:filter>")),
@@ -50,6 +53,9 @@ class UnseenWordsTest {
                 named("stars for a sum", odt("<table-cell value='4200'><p>****</p></table-cell>")),
                 named("stars for text in Excel", sheet(CELL, format(";;;\"****\""))),
                 named("stars for a sum in Excel", sheet(CELL, format("\"withheld\""))),
+                named("a variable that is set", docx("<w:p><w:fldSimple w:instr=' SET who Novak'/></w:p>")),
+                named("a line below its row in Excel", sheet(LOW_ROW, "")),
+                named("a line below its row", lowRow(1)),
                 named("a thin column", sheet("<col min='1' max='1' width='0.2'/>" + CELL, "")),
                 named(
                         "white by a rule",
@@ -89,6 +95,9 @@ class UnseenWordsTest {
                                 "<w:p><w:r><w:fldChar w:fldCharType='begin'/>"
                                         + "<w:instrText>IF 1 = 2</w:instrText><w:pict><textpath string='Novak'/></w:pict>"
                                         + "<w:fldChar w:fldCharType='separate'/><w:t>Boss</w:t><w:fldChar w:fldCharType='end'/></w:r></w:p>")),
+                named("a control's title", docx("<w:sdt><w:sdtPr><w:alias w:val='Novak'/></w:sdtPr></w:sdt>")),
+                named("lines in merged rows in Excel", sheet(LOW_ROW + "<mergeCell ref='A1:A3'/>", "")),
+                named("lines in merged rows", lowRow(3)),
                 named("a signature line", odt("<signatureline suggested-signer-name='Novak'/>")),
                 named("a signature line in Word", docx("<signatureline suggestedsigner='Novak'/>")),
                 named(
@@ -220,6 +229,12 @@ class UnseenWordsTest {
                 xml("worksheet", content),
                 "styles.xml",
                 xml("styleSheet", styles));
+    }
+
+    private static byte[] lowRow(int spanned) throws IOException {
+        return odt("<style name='ro1'><table-row-properties row-height='4.5mm' use-optimal-row-height='false'/></style>"
+                + "<spreadsheet><table><table-row style-name='ro1'><table-cell number-rows-spanned='" + spanned
+                + "'><p>Drums</p><p/><p>Quay</p></table-cell></table-row></table></spreadsheet>");
     }
 
     private static byte[] chart(String content) throws IOException {

@@ -38,6 +38,13 @@ enum Hidden {
     /** A line as wide as this can strike out small print. */
     static final double MARKER_MILLIMETRES = 2;
 
+    private static final double LINE_MILLIMETRES = 3.8;
+
+    /** Whether a cell's line, counted from 0, has no room in a row of that fixed height. Its letters are taken to be small. */
+    static boolean isCutOff(long line, double rowMillimetres) {
+        return rowMillimetres > 0 && (line + 0.5) * LINE_MILLIMETRES > rowMillimetres && line > 0;
+    }
+
     /** Whether a shape among cells is such as people cover words with, unlike an arrow or a stamp. */
     static boolean isPatch(boolean isRectangle, String fill) {
         return isRectangle ? !fill.isEmpty() : Colours.blend(fill, Colours.WHITE);

@@ -37,6 +37,11 @@ final class HiddenInOpenDocument implements XmlWalk {
 
     private Map<String, String> openStyle = new HashMap<>();
     private int column;
+    private int lineInCell;
+
+    /** In millimetres. Zero if the row grows with its text. */
+    private double fixedHeight;
+
     private final StringBuilder cellText = new StringBuilder();
 
     private HiddenInOpenDocument(Cleaning cleaning) {
@@ -93,6 +98,10 @@ final class HiddenInOpenDocument implements XmlWalk {
             }
             case "table-row" -> {
                 column = 0;
+                fixedHeight = tag.isWithin("spreadsheet")
+                                && property(style, "use-optimal-row-height").equals("false")
+                        ? shapes.sizeOf(tag)
+                        : 0;
                 hideIf(isCollapsed(tag), tag, Hidden.CELLS);
             }
             case "table-cell", "covered-table-cell" -> style = startCell(tag);
@@ -129,6 +138,9 @@ final class HiddenInOpenDocument implements XmlWalk {
     @Override
     public void text(Tag tag, String text) {
         if (tag.isWithin("table-cell")) cellText.append(text);
+        if (Hidden.isCutOff(lineInCell, fixedHeight)
+                && tag.isWithin("table-cell")
+                && tag.inherited("number-rows-spanned").matches("|1")) cleaning.ask(Hidden.TEXT, text);
         headers.text(tag, text);
         String hidden = tag.inherited(HIDDEN_AS);
         String behind = tag.inherited(BEHIND);
@@ -144,6 +156,7 @@ final class HiddenInOpenDocument implements XmlWalk {
     @Override
     public void end(Tag tag) {
         shapes.end(tag);
+        if (tag.name().equals("p") && tag.isBelow("table-cell")) lineInCell++;
         if (!tag.name().equals("table-cell")) return;
         String value = tag.get("value") + tag.get("string-value") + tag.get("date-value");
         if (value.isBlank() || value.equals("0")) return;
@@ -162,6 +175,7 @@ final class HiddenInOpenDocument implements XmlWalk {
         Map.Entry<Integer, Tag> own = columns.floorEntry(column);
         column += cell.number("number-columns-repeated", 1);
         cellText.setLength(0);
+        lineInCell = 0;
         hideIf(
                 cell.name().startsWith("covered")
                         || (own != null && !own.getValue().get(HIDDEN_AS).isEmpty()),

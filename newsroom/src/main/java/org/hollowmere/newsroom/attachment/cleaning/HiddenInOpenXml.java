@@ -6,9 +6,11 @@ import static org.hollowmere.newsroom.attachment.cleaning.XmlTree.child;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
@@ -17,6 +19,7 @@ import org.w3c.dom.Element;
 /** Finds what is {@link Hidden} in the copy of an Office Open XML file. {@link HiddenInWord} judges a document's text. */
 final class HiddenInOpenXml implements XmlWalk {
     private static final int MAX_COLUMNS = 1 << 14;
+    private static final double MILLIMETRES_IN_A_POINT = 25.4 / 72;
 
     private final Cleaning cleaning;
     private final BitSet blankStyles = new BitSet();
@@ -29,6 +32,15 @@ final class HiddenInOpenXml implements XmlWalk {
 
     /** The columns that have a value, by row. A sheet lists its merged cells only at its end. */
     private final NavigableMap<Integer, BitSet> values = new TreeMap<>();
+
+    /** By the numbers of the shared strings that have any. */
+    private final Map<Integer, Long> lineBreaks = new HashMap<>();
+
+    /** Those with more lines than their row shows, unless they turn out to be merged with the rows below. */
+    private final Set<String> overfullCells = new LinkedHashSet<>();
+
+    /** In millimetres. Zero if the row grows with its text. */
+    private double fixedHeight;
 
     private int strings;
     private int row;
@@ -66,13 +78,19 @@ final class HiddenInOpenXml implements XmlWalk {
             case "color" ->
                 inWhiteRun |= tag.isBelow("rPr", "r")
                         && (tag.get("rgb") + tag.get("theme") + tag.get("tint")).matches("(?i)(..)?F{6}|0");
-            case "mergeCell" -> askIf(coversValue(tag.get("ref").split(":", -1)), Hidden.CELLS, tag.get("ref"));
+            case "mergeCell" -> {
+                String[] corners = tag.get("ref").split(":", -1);
+                askIf(coversValue(corners), Hidden.CELLS, tag.get("ref"));
+                if (rowOf(corners[0]) != rowOf(corners[corners.length - 1])) overfullCells.remove(corners[0]);
+            }
             case "col" -> {
                 if (isHidden(tag))
                     hiddenColumns.set(tag.number("min", 1), Math.min(tag.number("max", 1), MAX_COLUMNS) + 1);
             }
             case "row" -> {
                 inHiddenRow = isHidden(tag);
+                fixedHeight =
+                        tag.isOn("customHeight") ? Double.parseDouble("0" + tag.get("ht")) * MILLIMETRES_IN_A_POINT : 0;
                 column = 0;
                 row = tag.number("r", row + 1);
             }
@@ -116,16 +134,17 @@ final class HiddenInOpenXml implements XmlWalk {
             askIf(inHiddenRow || hiddenColumns.get(column), Hidden.CELLS, tag.inherited("r"));
             values.computeIfAbsent(row, _ -> new BitSet()).set(column);
             String style = tag.inherited("s");
-            boolean partlyWhite = inWhiteRun
-                    || (tag.name().equals("v")
-                            && tag.inherited("t").equals("s")
-                            && partlyWhiteStrings.get(Integer.parseInt(text.strip())));
+            boolean isShared = tag.name().equals("v") && tag.inherited("t").equals("s");
+            long breaks = isShared ? lineBreaks.getOrDefault(Integer.valueOf(text.strip()), 0L) : breaksIn(text);
+            if (!tag.name().equals("f") && Hidden.isCutOff(breaks, fixedHeight)) overfullCells.add(tag.inherited("r"));
+            boolean partlyWhite = inWhiteRun || (isShared && partlyWhiteStrings.get(Integer.parseInt(text.strip())));
             askIf(partlyWhite && !filledStyles.get(Integer.parseInt("0" + style)), Hidden.TEXT, tag.inherited("r"));
             askIf(!style.isEmpty() && blankStyles.get(Integer.parseInt(style)), Hidden.TEXT, tag.inherited("r"));
             BitSet masks = tag.inherited("t").matches("s|str|inlineStr") ? masksOfText : masksOfNumbers;
             askIf(masks.get(Integer.parseInt("0" + style)), Hidden.TEXT, tag.inherited("r"));
         } else {
             if (inWhiteRun && tag.isWithin("si")) partlyWhiteStrings.set(strings - 1);
+            if (breaksIn(text) > 0 && tag.isWithin("si")) lineBreaks.merge(strings - 1, breaksIn(text), Long::sum);
             // The number of its slide is a field, and not a run.
             askIf(tag.isWithin("notes") && tag.isWithin("r"), Hidden.NOTES, text);
         }
@@ -134,22 +153,32 @@ final class HiddenInOpenXml implements XmlWalk {
     @Override
     public void end(Tag tag) {
         if (tag.name().equals("r")) inWhiteRun = false;
+        if (!tag.name().equals("worksheet")) return;
+        overfullCells.forEach(cell -> cleaning.ask(Hidden.TEXT, cell));
+        overfullCells.clear();
+    }
+
+    private static long breaksIn(String text) {
+        return text.chars().filter(sign -> sign == '\n').count();
     }
 
     /** Only the first of merged cells is shown. */
     private boolean coversValue(String[] corners) {
         String last = corners[corners.length - 1];
-        int top = Integer.parseInt(corners[0].replaceAll("\\D", ""));
-        return values.subMap(top, Integer.parseInt(last.replaceAll("\\D", "")) + 1).entrySet().stream()
-                .anyMatch(cells -> {
-                    int found = cells.getValue().nextSetBit(columnOf(corners[0]) + (cells.getKey() == top ? 1 : 0));
-                    return found >= 0 && found <= columnOf(last);
-                });
+        int top = rowOf(corners[0]);
+        return values.subMap(top, rowOf(last) + 1).entrySet().stream().anyMatch(cells -> {
+            int found = cells.getValue().nextSetBit(columnOf(corners[0]) + (cells.getKey() == top ? 1 : 0));
+            return found >= 0 && found <= columnOf(last);
+        });
     }
 
     /** From 1. A cell need not say where it is. */
     static int columnAfter(int last, Tag cell) {
         return cell.get("r").isEmpty() ? last + 1 : columnOf(cell.get("r"));
+    }
+
+    private static int rowOf(String cell) {
+        return Integer.parseInt(cell.replaceAll("\\D", ""));
     }
 
     private static int columnOf(String cell) {

@@ -36,7 +36,7 @@ final class OfficeXml implements PartRules {
                     + " delText delInstrText tblCaption tblDescription"
                     + " customXmlDelRangeEnd smartTagPr customXmlPr rsid nsid tmpl proofErr permStart permEnd dataBinding"
                     + " embedRegular embedBold embedItalic embedBoldItalic printerSettings custDataLst sheetProtection protectedRanges"
-                    + " customSheetViews dataValidations signatureline");
+                    + " customSheetViews dataValidations signatureline alias");
 
     private static final Pattern UNSEEN_ATTRIBUTES = Pattern.compile(
             "rsid\\w*|paraId|textId|anchorId|editId|tplc" + "|durableId|uid|user|codeName|refreshed(By|Date.*)");

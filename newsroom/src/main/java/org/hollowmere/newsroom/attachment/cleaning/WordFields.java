@@ -23,6 +23,9 @@ final class WordFields {
             + "|USER(NAME|INITIALS|ADDRESS)|MERGE(FIELD|REC|SEQ)|ADDRESSBLOCK|GREETINGLINE|CITATION|BIBLIOGRAPHY"
             + "|XE|TC|TA|IF|FILLIN|PRIVATE)\\b");
 
+    /** These give a value to a name, and show nothing. Other fields may need it. */
+    private static final Pattern ASSIGNMENT = Pattern.compile("(?i)\\s*(SET|ASK)\\b");
+
     private static final class Field {
         final StringBuilder instruction = new StringBuilder();
 
@@ -38,11 +41,17 @@ final class WordFields {
         }
     }
 
-    private WordFields() {}
+    private final DeletedRows deleted;
+    private final Cleaning cleaning;
 
-    static void freeze(Element story, DeletedRows deleted) {
+    WordFields(DeletedRows deleted, Cleaning cleaning) {
+        this.deleted = deleted;
+        this.cleaning = cleaning;
+    }
+
+    void freeze(Element story) {
         for (Element field : all(story, "fldSimple")) {
-            if (!freezes(attribute(field, "instr"), field.getTextContent(), deleted)) continue;
+            if (!freezes(attribute(field, "instr"), field.getTextContent())) continue;
             for (Element shown : children(field)) field.getParentNode().insertBefore(shown, field);
             remove(field);
         }
@@ -56,24 +65,25 @@ final class WordFields {
             (mark.isEmpty() ? field.current() : field.unseen).add(piece);
             if (is(piece, "instrText") && !field.inResult) field.instruction.append(piece.getTextContent());
             field.inResult |= mark.equals("separate");
-            if (mark.equals("end")) end(open.pop(), open, deleted);
+            if (mark.equals("end")) end(open.pop(), open);
         }
     }
 
-    private static boolean freezes(String instruction, String shown, DeletedRows deleted) {
+    private boolean freezes(String instruction, String shown) {
+        if (ASSIGNMENT.matcher(instruction).lookingAt()) cleaning.ask(Hidden.TEXT, instruction.strip());
         if (deleted.isEmpty() || !instruction.strip().startsWith("="))
             return FROZEN.matcher(instruction).lookingAt();
         deleted.onFrozen(instruction, shown);
         return true;
     }
 
-    private static void end(Field field, ArrayDeque<Field> open, DeletedRows deleted) {
+    private void end(Field field, ArrayDeque<Field> open) {
         String shown = field.result.stream()
                 .filter(piece -> is(piece, "t"))
                 .findFirst()
                 .map(Element::getTextContent)
                 .orElse("");
-        boolean frozen = freezes(field.instruction.toString(), shown, deleted) || field.drawsOnFrozen;
+        boolean frozen = freezes(field.instruction.toString(), shown) || field.drawsOnFrozen;
         if (frozen) field.unseen.forEach(XmlTree::remove);
         Field outer = open.peek();
         if (outer == null) return;

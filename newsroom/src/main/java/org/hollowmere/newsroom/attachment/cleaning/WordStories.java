@@ -58,7 +58,7 @@ final class WordStories {
         all(story, "tc").forEach(cells::remove);
         var deleted = new DeletedRows(cleaning);
         cells.values().forEach(deleted::add);
-        WordFields.freeze(story, deleted);
+        new WordFields(deleted, cleaning).freeze(story);
         removeUnchosenEntries(story);
         headers.removeUnused(story);
         for (Element mark : all(story, "footnoteReference", "endnoteReference")) {
