@@ -14,4 +14,4 @@
 **Responses.** By 2, a caller that will never acknowledge looks honest for a round trip. Such callers cannot keep a short answer from others (`callersThatAcknowledgeNothingDoNotBlockOthersResponses`), or end a member's download. They can hold the 2 MiB for 3 s at a time, and so delay long answers to other strangers (`strangersWhoDownloadAtOnceTakeTurnsAndOnlyOneThatStallsIsEnded`).
 A tenant's own reads need not count as a stranger's, since it has a credential. That was not built: the 6 MiB that a destination may have in flight leave no room for a budget for each, and anyone who knows a box's tag may scan it.
 
-**A second model, reading it at 15300e78, agrees about the drop, but not about responses.** The three steps hold. But a tenant is no stranger, and tenants need no budget each: callers that have shown a token could go first in the line for the same 2 MiB, and take turns by tenant. That is left to try, and no test shows the delay yet.
+**A second model, reading it at 15300e78, agrees about the drop, but not about responses.** The three steps hold. But a tenant is no stranger, and tenants need no budget each: callers that have shown a token could go first in the line for the same 2 MiB, and take turns by tenant. That is left to try. `aReaderWhoHasAlwaysAcknowledgedDoesNotWaitBehindCallersWhoNeverDo` shows the delay, and is expected to fail.

@@ -12,3 +12,5 @@ A source's visits [are now ten minutes apart](visits-follow-too-closely.md). Thr
 3. An operator runs `newsroom publish` or `mail-hosts` twice. Those do not wait.
 
 **Not built.** A port on the loopback could tell a second program that the first still runs. Every user of the machine would see it, and any could hold it, and so keep a source from sending.
+
+The list of processes would serve no better. On Windows Java is not told another's arguments, and nowhere does the list say whether an open program is on a visit, so a forgotten page would hold every later one back.

@@ -16,6 +16,7 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Id;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request is one byte, the number of KiB that its response is to have, less one. With 1 KiB it is held first. */
 class StreamServerTest {
@@ -106,6 +107,21 @@ class StreamServerTest {
             reader.acknowledge();
         }
         assertThat(readers.stream().filter(it -> it.ended)).isEqualTo(stalled);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/strangers-fill-a-drop.md")
+    void aReaderWhoHasAlwaysAcknowledgedDoesNotWaitBehindCallersWhoNeverDo() {
+        var reader = new FakeStream(address(1));
+        reader.ask(256);
+        reader.acknowledge();
+        for (int i = 2; i <= 30; i++) new FakeStream(address(i)).ask(256);
+
+        reader.ask(256);
+        now += 4_000;
+        new FakeStream(address(99)).ask(2);
+
+        assertThat(reader.unacknowledged).containsExactly(256 << 10);
     }
 
     @Test
