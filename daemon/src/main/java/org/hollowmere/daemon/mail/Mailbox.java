@@ -135,6 +135,7 @@ public final class Mailbox implements Destination.Listener {
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(readerCameAt), acks, shownUpTo);
         cursor.begin();
         if (!sleep.isEnabled()) cursor.follow(loop);
+        if (!sleep.isEnabled() && !plan.publishes()) cursor.keepLookingForTwin();
         return cursor;
     }
 

@@ -26,6 +26,9 @@ public final class MailboxCursor {
 
     private static final long NO_ROOM_MILLIS = 20_000;
 
+    /** As often as a drop is polled. */
+    private static final long LOOK_FOR_TWIN_MILLIS = 300_000;
+
     private record Fetched(List<Shown> messages, boolean hasSpent) {}
 
     /** One of the pass's two kinds of mail, which are fetched side by side. */
@@ -58,6 +61,7 @@ public final class MailboxCursor {
     private final Source inDrop;
     private final Timer retry;
     private final Timer closeAgain;
+    private final Timer nextLook;
 
     private final StorageJobs jobs;
     private final MailStore.Pass pass;
@@ -66,7 +70,10 @@ public final class MailboxCursor {
     private final Deque<Shown> fetched = new ArrayDeque<>();
     /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
     private final StreamMarks acknowledged = new StreamMarks();
-    /** How many acks are on their way for each label, of what it has not been shown. They may yet fail, or mean nothing. */
+    /**
+     * How many acks are on their way for each label, of what it has not been shown. They may yet fail, or mean nothing. And they
+     * would come to mean whatever it was shown under that label meanwhile.
+     */
     private final Map<String, Integer> unsettled = new HashMap<>();
 
     /** Earlier readers may have seen the messages up to this number. */
@@ -85,9 +92,13 @@ public final class MailboxCursor {
         retry = loop.timers().timer(this::proceed);
         // On a router that sleeps, that would keep each call going. It closes whenever it has looked for mail.
         closeAgain = loop.timers().timer(() -> {
-            if (!loop.sleep().isEnabled()) closeOtherLogs();
+            if (!loop.sleep().isEnabled()) closeOpenLogs();
         });
 
+        nextLook = loop.timers().timer(() -> {
+            closeOtherLogs();
+            keepLookingForTwin();
+        });
         this.jobs = jobs;
         this.pass = pass;
         direct = new Source(_ -> pass.read());
@@ -112,11 +123,9 @@ public final class MailboxCursor {
         boolean isTaken = acks.add(stream, seq, shownUpTo, (result, failure) -> {
             if (result == AckResult.DONE || (failure == null && StreamLabels.isRouters(stream)))
                 acknowledged.raise(stream, seq);
-            if (mustWait) unsettled.computeIfPresent(stream, (_, count) -> count == 1 ? null : count - 1);
             receipt.onSettled(result == AckResult.AMBIGUOUS ? new AmbiguousLabel() : failure);
-            if (mustWait) proceed();
         });
-        if (isTaken && mustWait) unsettled.merge(stream, 1, Integer::sum);
+        if (isTaken && mustWait) holdBack(stream);
         else if (isTaken) acknowledged.raise(stream, seq);
         return isTaken;
     }
@@ -124,6 +133,11 @@ public final class MailboxCursor {
     /** Mail for the drop is pushed, once that has been read. Before, the watch's streams could hold up the one that stores mail. */
     void follow(Executor routersThread) {
         afterFirstLetters = () -> pass.follow(() -> routersThread.execute(this::onNewsOfDrop));
+    }
+
+    /** For a mailbox that nothing else would tell of another router's mail. */
+    void keepLookingForTwin() {
+        if (!jobs.isStopped()) nextLook.after(LOOK_FOR_TWIN_MILLIS);
     }
 
     void poll() {
@@ -156,9 +170,19 @@ public final class MailboxCursor {
     long end() {
         ended = true;
         closeAgain.cancel();
+        nextLook.cancel();
         pass.end();
         fetched.clear();
         return shownUpTo;
+    }
+
+    /** Until the pending acks have been carried out, which can be long after their replies. */
+    private void holdBack(String label) {
+        unsettled.merge(label, 1, Integer::sum);
+        acks.afterPending(() -> {
+            unsettled.computeIfPresent(label, (_, count) -> count == 1 ? null : count - 1);
+            proceed();
+        });
     }
 
     private void onNewsOfDrop() {
@@ -178,14 +202,18 @@ public final class MailboxCursor {
         source.unread |= !result.messages.isEmpty();
         direct.unread |= pass.mayLackOriginal();
         fetched.addAll(result.messages);
-        if (source == direct && result.messages.isEmpty() && !closeAgain.isSet()) closeOtherLogs();
+        if (source == direct && result.messages.isEmpty() && !closeAgain.isSet()) closeOpenLogs();
         proceed();
     }
 
     /** A reader that has seen all takes silence for absence. So what may still turn up is shown or made void as it falls due. */
-    private void closeOtherLogs() {
+    private void closeOpenLogs() {
         MailStore store = jobs.store();
-        if (ended || closing || store == null || !store.hasOpenLogs()) return;
+        if (store != null && store.hasOpenLogs()) closeOtherLogs();
+    }
+
+    private void closeOtherLogs() {
+        if (ended || closing) return;
         closing = true;
         jobs.run(MailStore::closeOtherLogs, this::onClosed, _ -> onClosed(true));
     }
@@ -200,7 +228,7 @@ public final class MailboxCursor {
         for (; !fetched.isEmpty(); fetched.remove()) {
             Shown next = fetched.element();
             boolean again = next.mayBeKnown() || next.number() <= shownBefore;
-            if (again && unsettled.containsKey(next.message().stream())) return;
+            if (unsettled.containsKey(next.message().stream())) return;
             if (again
                     && acknowledged.reaches(
                             next.message().stream(), next.message().seq())) continue;

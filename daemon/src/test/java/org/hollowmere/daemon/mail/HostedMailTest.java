@@ -11,6 +11,7 @@ import static org.hollowmere.daemon.mail.box.MailStore.Verdict.OVER_QUOTA;
 import static org.hollowmere.daemon.mail.box.MailStore.Verdict.SAFE;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -939,6 +940,38 @@ class HostedMailTest extends MailStories {
 
         reopen();
         assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aMoveThatIsResumedPinsNoResendOfWhatHadMoved(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        Mail.put(file, Mail.withKey(stored(StreamLabels.of(2), 0, "tip"), "key"));
+        Mail.put(
+                file,
+                Mail.withKey(stored(INCOMING, 0, "resend"), "key"),
+                stored(INCOMING, 1, "read"),
+                stored(INCOMING, 2, "unread"));
+        try (MailStore old = Mail.open(file)) {
+            assertThat(Mail.read(old)).hasSize(3);
+            old.remove(Map.of(INCOMING, 1L), Long.MAX_VALUE, 0);
+            var firstPageOnly = (Storage) Proxy.newProxyInstance(
+                    Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, (self, method, arguments) -> {
+                        if (method.getName().equals("forEachPage"))
+                            return InvocationHandler.invokeDefault(self, method, arguments);
+                        Object result = method.invoke(old.storage(), arguments);
+                        if (!(result instanceof Storage.Page page) || arguments[0] != Storage.Section.PARCELS)
+                            return result;
+                        if (!arguments[1].equals(Position.START)) throw StorageFailure.offline();
+                        return new Storage.Page(page.items().subList(0, 1), true);
+                    });
+            assertThatThrownBy(() -> ((HostedStorage) store.storage()).copyFrom(firstPageOnly))
+                    .isInstanceOf(StorageFailure.class);
+
+            move(old);
+        }
+
+        reopen();
+        assertThat(texts()).containsExactly("tip", "unread");
     }
 
     @Test

@@ -569,6 +569,36 @@ class MailStoreTest extends MailStories {
         reopen();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAckLeavesNoTextInAResendThatAReaderHasGonePast(boolean readsFirst) throws Exception {
+        acknowledgeWhatWasSentAgain(readsFirst);
+        if (!readsFirst) {
+            assertThat(texts()).containsExactly("before", "next");
+            store.remove(Map.of(), 0, start);
+        }
+
+        assertThat(everythingOnDisk()).doesNotContain("Quillfeather");
+        reopen();
+        assertThat(texts()).containsExactly("before", "next");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/acked-text-stays-in-the-file.md")
+    void norInOneThatNoReaderHasReached() throws Exception {
+        acknowledgeWhatWasSentAgain(false);
+
+        assertThat(everythingOnDisk()).doesNotContain("Quillfeather");
+    }
+
+    private void acknowledgeWhatWasSentAgain(boolean readsFirst) throws Exception {
+        store(Mail.withKey(stored("a", 0, "Quillfeather"), "key"));
+        reopen();
+        store(stored("b", 0, "before"), Mail.withKey(stored("b", 1, "Quillfeather"), "key"), stored("b", 2, "next"));
+        if (readsFirst) assertThat(texts()).hasSize(3);
+        store.remove(Map.of("a", 0L), 0, start);
+    }
+
     /** Goes on with a copy of the files as they are in the middle of that. */
     private void crashDuring(String command, Path folder) throws Exception {
         try (var killed = connect();

@@ -30,6 +30,7 @@ import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.mail.send.Courier;
 import org.hollowmere.lab.faults.LyingHost.Lie;
+import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Found;
@@ -533,6 +534,141 @@ class DropStoriesTest {
 
             owner.ack(last);
 
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
+        });
+    }
+
+    @Test
+    void aRunThatHasErasedAnExpiredLetterShowsItsResendToTheNextReader() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            DropAddress drop = owner.goAway();
+            sender.sendAndWait("first", drop, 0, "key");
+            world.skipDays(5);
+            sender.sendAndWait("first", drop);
+            MailStore run = anotherRun(world, owner);
+            assertThat(run.newPass().readDrop()).hasSize(2);
+            resendByAddress(world, sender, anotherRun(world, owner));
+            world.skipDays(28);
+            List<MailStore.Shown> beyondTheGap =
+                    anotherRun(world, owner).newPass().readDrop();
+            assertThat(beyondTheGap).hasSize(1);
+
+            run.remove(Map.of(beyondTheGap.getFirst().message().stream(), 1L), 0, world.now());
+
+            assertThat(run.newPass().read()).hasSize(1);
+        });
+    }
+
+    @Test
+    void aDeletionLeavesTheAcksOfALetterThatStays() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            DropAddress drop = owner.address();
+            MailStore deleting = anotherRun(world, owner);
+            assertThat(deleting.isEmpty()).isTrue();
+            sender.send("s", drop);
+            sender.sendAndWait("s", drop);
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1");
+            owner.ack(owner.read.getFirst());
+
+            deleting.lookAgain();
+            deleting.eraseLeftovers(world.now());
+
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/1");
+        });
+    }
+
+    @Test
+    void aPinnedLetterThatOnlyOneAnsweringHostHasIsNotReplacedByItsResend() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            DropAddress drop = owner.address();
+            world.sleep(10);
+            Runnable rejoin = world.cut(world.hosts.getLast().machine, _ -> true);
+            sender.sendAndWait("s", drop, 0, "key");
+            assertThat(owner.readAll()).containsExactly("s/0");
+            owner.goAway();
+            world.hosts.getFirst().machine.kill();
+            rejoin.run();
+            var _ = world.cut(world.hosts.getLast().machine, it -> it == world.hosts.get(1).machine);
+            MailStore next = anotherRun(world, owner);
+            resendByAddress(world, sender, next);
+
+            MailStore.Pass pass = next.newPass();
+
+            assertThat(pass.read()).isEmpty();
+            assertThat(pass.readDrop()).hasSize(1);
+        });
+    }
+
+    @Test
+    void aCopyThatWasShownWithoutAPinAndHasLostHoldsUpItsStreamUntilItsAck() throws Exception {
+        tell(world -> {
+            world.hasNoRoomForKeys = true;
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("s", owner.address(), 0, "key");
+            sender.sendAndWait("s", owner.address());
+            assertThat(owner.readAll()).containsExactly("s/0");
+            MailStore twin = anotherRun(world, owner);
+            resendByAddress(world, sender, twin);
+            assertThat(twin.newPass().read()).hasSize(1);
+            world.hasNoRoomForKeys = false;
+            owner.readAll();
+
+            StoredMessage last = owner.read.getLast().message();
+            anotherRun(world, owner).remove(Map.of(last.stream(), last.seq()), 0, world.now());
+
+            assertThat(anotherRun(world, owner).newPass().read()).isEmpty();
+            owner.store.lookAgain();
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1");
+        });
+    }
+
+    @Test
+    void aFailedLetterThatOnlyOneHostHasRoomForWaitsUntilAnyAckWouldFindIt() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            List<World.Host> full = world.hosts.subList(0, 2);
+            world.sleep(10);
+            full.forEach(it -> it.machine.disk().setFreeSpace(0));
+            assertThat(new Sender(world).sendAndWait("s", drop)).startsWith("unknown");
+            for (int run = 0; run < 10; run++) { // A scan hears only the two quickest hosts.
+                owner = owner.onAnotherMachine();
+                assertThat(owner.readAll()).isEmpty();
+            }
+
+            full.forEach(it -> it.machine.disk().setFreeSpace(SimDisk.PLENTY));
+
+            assertThat(owner.readAll()).containsExactly("s/0");
+        });
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/lone-letter-escapes-its-ack.md")
+    void orIsCoveredByAnAckThatCannotFindIt() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            List<SimMachine> hosts = world.hosts.stream().map(it -> it.machine).toList();
+            world.sleep(10);
+            hosts.subList(0, 2).forEach(it -> it.disk().setFreeSpace(0));
+            new Sender(world).sendAndWait("s", drop);
+            hosts.getFirst().setPaused(true);
+            StoredMessage shown =
+                    anotherRun(world, owner).newPass().readDrop().getFirst().message();
+            hosts.getFirst().setPaused(false);
+            hosts.getLast().setPaused(true);
+
+            anotherRun(world, owner).remove(Map.of(shown.stream(), shown.seq()), 0, world.now());
+
+            hosts.getLast().setPaused(false);
+            hosts.forEach(it -> it.disk().setFreeSpace(SimDisk.PLENTY));
             assertThat(owner.onAnotherMachine().readAll()).isEmpty();
         });
     }

@@ -272,6 +272,10 @@ final class MailRouter {
         });
     }
 
+    Runnable delayNextJob() {
+        return loop.delayNextJob();
+    }
+
     void noticeTwin() {
         SimLoop run = loop;
         run.execute(() -> {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -55,10 +54,11 @@ class MailSearchTest {
                 world -> assertThat(new DrawnMailStory(world).plain().tell()).isPositive());
     }
 
-    @Test
-    @ExpectedToFail("journal/bugs/nine-mail-stories-fail.md")
-    void aStoryThatStillLosesAMessage() throws Exception {
-        World.run(306369, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
+    /** journal/bugs/nine-mail-stories-fail.md has their causes. */
+    @ParameterizedTest
+    @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408})
+    void wholeStoriesThatOnceFailed(long seed) throws Exception {
+        World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.hollowmere.lab.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +10,8 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.mail.Placement;
 import org.hollowmere.daemon.mail.box.MailStore;
+import org.hollowmere.daemon.mail.box.Position;
+import org.hollowmere.daemon.mail.box.Storage.Section;
 import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.box.StreamLabels;
 import org.hollowmere.daemon.mail.drop.DropAddress;
@@ -18,6 +21,8 @@ import org.hollowmere.daemon.mail.hosts.Revocation;
 import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.group.Warrant;
@@ -26,6 +31,8 @@ import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed stories of a mailbox with hosts, in virtual time. The {@link MailModel} judges them too. */
@@ -201,6 +208,20 @@ class MailboxStoriesTest {
     }
 
     @Test
+    void soDoesAReaderThatStaysAtARouterWhichDoesNotPublish() throws Exception {
+        tell(() -> {
+            MailRouter laptop = opened(new Placement.Publishing(new Placement.Hosts(token), false));
+            laptop.grant(100);
+            world.sleep(400);
+
+            store(streamTo(opened()), "unread", "");
+            world.sleep(320);
+
+            assertThat(texts(laptop.connection())).containsExactly("unread");
+        });
+    }
+
+    @Test
     void aResendOfWhatTheHostsHaveLostIsStored() throws Exception {
         tell(() -> {
             MailRouter router = opened();
@@ -316,6 +337,96 @@ class MailboxStoriesTest {
             world.sleep(60);
 
             assertThat(texts(second.connection())).containsExactly("unread");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 55})
+    void anOldAckThatWaitsDoesNotComeToMeanANewStreamWithItsLabel(int secondsToTheQuestion) throws Exception {
+        tell(() -> {
+            MailRouter second = opened();
+            assertThat(second.readAll(token).shown).isEmpty();
+            MailRouter first = opened();
+            store(answerAt(first), "old answer", "");
+            MailModel.Showing old = first.readAll(token).shown.getFirst();
+            first.ack(old);
+            world.sleep(120);
+
+            Runnable resume = second.delayNextJob();
+            second.ack(old);
+            world.sleep(secondsToTheQuestion + 0.1);
+            store(answerAt(second), "new answer", "");
+            world.sleep(5);
+            resume.run();
+            world.sleep(30);
+
+            assertThat(texts(second.connection())).endsWith("new answer");
+            assertThat(texts(opened().readAll(token))).containsExactly("new answer");
+        });
+    }
+
+    @Test
+    void anAckOfAMessageThatItsWriterTookBackCoversThoseBeforeIt() throws Exception {
+        tell(() -> {
+            MailRouter writer = opened();
+            MailRouter.Inflow stream = streamTo(writer);
+            store(stream, "stored", "");
+            Runnable mend = world.network.partition((_, to) -> to == writer.machine);
+            send(stream, "taken back", "", 20);
+            world.sleep(2);
+            MailModel.Connection reader = opened().readAll(token);
+            assertThat(texts(reader)).containsExactly("stored", "taken back");
+            mend.run();
+            world.sleep(120);
+
+            writer.ack(reader.shown.getLast());
+            world.sleep(30);
+
+            assertThat(opened().readAll(token).shown).isEmpty();
+        });
+    }
+
+    @Test
+    void aHostThatHasMissedAnAckCannotUndoItWhileTheDisksAreFull() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            store(streamTo(router), "read", "");
+            MailModel.Showing shown = router.readAll(token).shown.getFirst();
+            world.hosts.getFirst().machine.disk().setFreeSpace(0);
+            router.ack(shown);
+            world.sleep(30);
+
+            setFreeSpaceOfTwo(0);
+            world.hosts.getLast().machine.kill();
+
+            assertThat(opened().readAll(token).shown).isEmpty();
+        });
+    }
+
+    @Test
+    void aDeletionErasesAParcelWhoseMessagesWereAcknowledgedAtTwoRouters() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            MailRouter second = opened();
+            var tip = new MailModel.Mail("key", world.now());
+            streamTo(second).send(model.onSent("tip", tip), 20);
+            MailModel.Showing original = second.readAll(token).shown.getFirst();
+            MailRouter.Inflow stream = streamTo(first);
+            store(stream, "hello", "");
+            stream.send(model.onSent("resend", tip), 20);
+            store(stream, "secret", "");
+            assertThat(texts(first.readAll(token))).containsExactly("tip", "hello", "secret");
+            second.ack(first.connection().shown.getLast());
+            world.sleep(30);
+            first.ack(original);
+            world.sleep(30);
+
+            first.delete(null);
+            world.await("the deletion", first::isIdle);
+
+            var hosts = new HostedStorage(world.client().network(), () -> {}, keys, token, new AtomicLong(), _ -> {});
+            for (Section section : List.of(Section.PARCELS, Section.NOTES, Section.KEYS))
+                assertThat(hosts.list(section, Position.START).items()).isEmpty();
         });
     }
 
@@ -436,6 +547,59 @@ class MailboxStoriesTest {
         });
     }
 
+    /** The other router is paused in each of its round trips in turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+    void aFloorThatIsHeldUpForAWholeMoveErasesNoneOfIt(int rounds) throws Exception {
+        tell(() -> {
+            MailRouter mover = withOneCopy();
+            store(streamTo(mover), "old", "");
+            world.skipDays(3);
+            Runnable resume = compactionPausedAfter(rounds);
+
+            assertThat(texts(mover.readAll(token))).containsExactly("old");
+            resume.run();
+            world.sleep(120);
+
+            assertThat(texts(opened().readAll(token))).containsExactly("old");
+        });
+    }
+
+    @Test
+    void aMoveThatAFloorWasOnlyAnnouncedAboveLeavesNoSecondCopy() throws Exception {
+        tell(() -> {
+            MailRouter mover = withOneCopy();
+            send(streamTo(mover), "old", "", 50_000);
+            world.sleep(1);
+            world.skipDays(3);
+            Runnable resume = compactionPausedAfter(1);
+            world.observer = (_, request) -> {
+                if (request.length < 50_000) return;
+                world.observer = (_, _) -> {};
+                resume.run();
+            };
+            mover.open(new Placement.Hosts(token));
+            world.await("the refusal", mover::isIdle);
+            assertThat(mover.hasFile()).isTrue();
+
+            assertThat(texts(mover.readAll(token))).containsExactly("old");
+        });
+    }
+
+    @Test
+    void anEmptyMailboxDoesNotMoveToARevokedToken() throws Exception {
+        tell(() -> {
+            MailRouter router = withOneCopy();
+            Revocation.publish(world.root, "tenant", world.client(), Duration.ofSeconds(30));
+
+            router.open(new Placement.Hosts(token));
+            world.await("the refusal", router::isIdle);
+
+            assertThat(router.hasReader()).isFalse();
+            assertThat(router.hasFile()).isTrue();
+        });
+    }
+
     @Test
     void whatHostsCouldNotGiveBackIsNotShownAfterItsAckInTheFile() throws Exception {
         tell(() -> {
@@ -466,9 +630,7 @@ class MailboxStoriesTest {
 
     /** The hosts' disks fill as its second long message is on its way, and stay full. */
     private MailRouter emptiedAfterHalfAMove() throws Exception {
-        var router = new MailRouter(world, model, keys);
-        router.open(Placement.ONE_COPY);
-        world.await("the mailbox", router::hasReader);
+        MailRouter router = withOneCopy();
         for (int i = 0; i < 3; i++, world.sleep(1)) send(streamTo(router), "m" + i, "", 300_000);
         var longWrites = new AtomicLong();
         world.observer = (_, request) -> {
@@ -488,6 +650,19 @@ class MailboxStoriesTest {
         return router;
     }
 
+    private Runnable compactionPausedAfter(int rounds) throws Exception {
+        SimMachine other = world.newMachine();
+        SimProcess process = other.launch();
+        var hosts = new HostedStorage(world.join(process), () -> {}, keys, token, new AtomicLong(), _ -> {});
+        World.spawn(process, () -> {
+            var _ = catchThrowable(
+                    () -> hosts.compact(world.now() - Duration.ofDays(2).toMillis()));
+        });
+        world.sleep(0.9 * rounds - 0.45);
+        other.setPaused(true);
+        return () -> other.setPaused(false);
+    }
+
     private void tell(World.Work story) throws Exception {
         World.run(Seeds.of(1), it -> {
             world = it;
@@ -499,14 +674,26 @@ class MailboxStoriesTest {
     }
 
     private MailRouter opened() throws Exception {
+        return opened(new Placement.Hosts(token));
+    }
+
+    private MailRouter withOneCopy() throws Exception {
+        return opened(Placement.ONE_COPY);
+    }
+
+    private MailRouter opened(Placement where) throws Exception {
         var router = new MailRouter(world, model, keys);
-        router.open(new Placement.Hosts(token));
+        router.open(where);
         world.await("the mailbox", router::hasReader);
         return router;
     }
 
     private MailRouter.Inflow streamTo(MailRouter router) {
         return router.new Inflow(keys.address(Suite.crypto()), false);
+    }
+
+    private MailRouter.Inflow answerAt(MailRouter router) {
+        return router.new Inflow(keys.address(Suite.crypto()), true);
     }
 
     private MailModel.Copy send(MailRouter.Inflow stream, String text, String key, int size) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.hollowmere.core.crypto.Seed;
@@ -34,7 +35,9 @@ final class SimLoop implements MailLoop, Reactor, Opener {
     private final class Threads extends AbstractExecutorService {
         @Override
         public void execute(Runnable job) {
-            process.start(job);
+            CompletableFuture<Boolean> gate = nextJobsGate;
+            nextJobsGate = CompletableFuture.completedFuture(true);
+            var _ = gate.thenRun(() -> process.start(job));
         }
 
         @Override
@@ -68,6 +71,7 @@ final class SimLoop implements MailLoop, Reactor, Opener {
     private final SimProcess process;
     private final Timers timers;
     private final Signal due = new Signal();
+    private CompletableFuture<Boolean> nextJobsGate = CompletableFuture.completedFuture(true);
 
     SimLoop(World world, SimProcess process) {
         this.world = world;
@@ -93,6 +97,13 @@ final class SimLoop implements MailLoop, Reactor, Opener {
 
     boolean isAlive() {
         return process.isAlive();
+    }
+
+    /** The next job gets no thread until the result is run. */
+    Runnable delayNextJob() {
+        var gate = new CompletableFuture<Boolean>();
+        nextJobsGate = gate;
+        return () -> gate.complete(true);
     }
 
     Worker newWorker() {

@@ -40,6 +40,7 @@ final class AckSearch {
     record Reader(LabelOwners labels, StreamMarks shown, long shownUpTo) {}
 
     private final Storage storage;
+    private final OwnRecords own;
     private final ParcelIndex parcels;
     private final KeyIndex keys;
     private final Originals originals;
@@ -52,7 +53,9 @@ final class AckSearch {
     private @Nullable Position after;
     private Drop.@Nullable Walk walk;
 
-    AckSearch(Storage storage, ParcelIndex parcels, KeyIndex keys, Originals originals, Listing listing) {
+    AckSearch(
+            Storage storage, OwnRecords own, ParcelIndex parcels, KeyIndex keys, Originals originals, Listing listing) {
+        this.own = own;
         this.keys = keys;
         this.originals = originals;
         this.storage = storage;
@@ -111,7 +114,7 @@ final class AckSearch {
     /** Another router may have shown this run's mail. */
     private AckResult carryOut(String stream, long seq, long shownUpTo, Removal removal)
             throws StorageFailure, Malformed {
-        boolean isFound = storage.isRemote() && parcels.reaches(stream, seq);
+        boolean isFound = storage.isRemote() && (parcels.reaches(stream, seq) || own.hasTakenBack(stream, seq));
         boolean hasNamed = removal.acknowledge(stream, seq, isFound ? Long.MAX_VALUE : shownUpTo);
         if (hasNamed && isFound) done.raise(stream, seq);
 

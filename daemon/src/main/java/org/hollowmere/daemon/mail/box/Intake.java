@@ -58,7 +58,7 @@ final class Intake {
         for (Parcel parcel : parcels) {
             StorageFailure failure = failures.get(parcel.label().toString());
             if (failure == null) own.onConfirmed(parcel);
-            else own.onFailed(parcel, !failure.wroteNothing());
+            else own.onFailed(parcel, LabelOwners.streamOf(parcel, storage), !failure.wroteNothing());
         }
         parcels.removeIf(parcel -> failures.containsKey(parcel.label().toString()));
         for (Parcel parcel : parcels) previousOf(parcel).set(parcel.position());

@@ -145,7 +145,11 @@ final class Lineup {
         var inTheWay = new HashSet<KeyPin>();
         for (Waiting it : waiting) {
             for (KeyPin copy : it.keyed()) {
-                if (keys.isAcknowledged(copy) || originals.isDetached(copy)) continue;
+                if (keys.isAcknowledged(copy)) continue;
+                boolean isDetached = originals.isDetached(copy);
+                // It was shown and has lost since, so only its own ack names it.
+                if (copy.seq() == it.unpinnedSeq && (isDetached || !chosen.contains(copy))) inTheWay.add(copy);
+                if (isDetached || inTheWay.contains(copy)) continue;
                 boolean isDecided = election.isDecided(copy, chosen.contains(copy), pass);
                 if ((isDecided && chosen.contains(copy))
                         || notes.orBlank(it.parcel).covers(copy.seq())) continue;
@@ -183,7 +187,10 @@ final class Lineup {
                 boolean wasShown = letter.seq() == it.unpinnedSeq;
                 isUnpinned = inTheWay.contains(copy);
                 if (isUnpinned && (wasShown || !chosen.contains(copy))) return;
-                if (wasShown || keys.isAcknowledged(copy)) continue;
+                boolean isAcknowledged = keys.isAcknowledged(copy);
+                if (isAcknowledged && !storage.isRemote() && letter.data().length > 0)
+                    parcels.onSpent(parcel.position());
+                if (wasShown || isAcknowledged) continue;
                 isDetached = originals.isDetached(copy);
                 if (isDetached || !(chosen.contains(copy) || note.covers(letter.seq())))
                     it.repeats.add(letter.digest());

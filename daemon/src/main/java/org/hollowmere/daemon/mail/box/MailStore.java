@@ -326,7 +326,7 @@ public final class MailStore implements AutoCloseable {
         election = new Election(storage, originals, keys, this::reloadKeys);
         recovery =
                 storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, originals, retraction) : null;
-        search = new AckSearch(storage, parcels, keys, originals, new Everything());
+        search = new AckSearch(storage, own, parcels, keys, originals, new Everything());
     }
 
     public Storage storage() {
@@ -499,10 +499,11 @@ public final class MailStore implements AutoCloseable {
                 && storage.drop().filter(Drop::lacksLetter).isEmpty();
     }
 
-    /** Of a mailbox that is being deleted: its keys and notes. Mail that has come meanwhile is left. */
+    /** Of a mailbox that is being deleted: its keys and notes. Mail that has come meanwhile is left, and so are they if it has a note. */
     public void eraseLeftovers(long networkTime) throws StorageFailure {
         retractUnconfirmed();
         remove(Map.of(), 0, networkTime);
+        if (hasNotedMail()) return;
         for (Section section : List.of(Section.KEYS, Section.NOTES)) {
             storage.forEachPage(section, items -> {
                 for (int from = 0; from < items.size(); from += Storage.MAX_RECORDS) {
@@ -526,6 +527,15 @@ public final class MailStore implements AutoCloseable {
     public void listAgain() {
         storage.forgetWhatIsKnown();
         looksWanted.incrementAndGet();
+    }
+
+    private boolean hasNotedMail() throws StorageFailure {
+        var found = new AtomicBoolean();
+        storage.forEachPage(Section.NOTES, items -> {
+            for (Item note : items)
+                found.set(found.get() || storage.holds(note.name().position()));
+        });
+        return found.get();
     }
 
     /** Fetches the notes and keys, unless it has since they were last in doubt. */

@@ -5,11 +5,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -40,6 +42,9 @@ public final class Move {
         /** The epoch up to which the section takes no more records. */
         long floor(Section section) throws StorageFailure;
 
+        /** The highest floor of the parcels that any router may yet write without looking at them again. It is at least {@code raised}. */
+        long announcedFloor(long raised) throws StorageFailure;
+
         /** Fails unless the hosts would now take so many parcels, of that length together. */
         void requireRoomFor(long parcels, long bytes) throws StorageFailure;
 
@@ -64,6 +69,9 @@ public final class Move {
     /** How many moves have been taken back. Their positions have tombstones, so each has its own, and its own fingerprints. */
     private long attempt;
 
+    /** Below the announced floor, if that has not been written. An earlier try may have put mail just above this one. */
+    private long raisedFloor;
+
     private Move(Hosts hosts, Scratch scratch) {
         this.hosts = hosts;
         this.scratch = scratch;
@@ -75,7 +83,7 @@ public final class Move {
         return new Item(new Name(Section.OWN, new Position(REACHES, parcel.writer(), 0)), parcel.count(), new byte[0]);
     }
 
-    /** Fails if the hosts would refuse what has yet to move. */
+    /** Fails if the hosts would refuse what has yet to move, or have revoked the token. */
     public static void check(Storage file, Hosts hosts) throws StorageFailure {
         var lengths = new LongSummaryStatistics();
         try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
@@ -88,7 +96,12 @@ public final class Move {
                                     it -> lengths.accept(it.toItems().getLast().body().length));
             });
         }
-        if (lengths.getCount() > 0) hosts.requireRoomFor(lengths.getCount(), lengths.getSum());
+        try {
+            hosts.requireRoomFor(Math.max(1, lengths.getCount()), lengths.getSum());
+        } catch (StorageFailure e) {
+            boolean lacksRoom = e.isRefusal() && e.kind() != StorageFailure.Kind.REVOKED;
+            if (!lacksRoom || lengths.getCount() > 0) throw e;
+        }
     }
 
     /** It can be repeated, wherever it was cut short. */
@@ -117,14 +130,15 @@ public final class Move {
             move.attempt++;
             hosts.write(List.of(
                     new Item(new Name(Section.MOVED, new Position(TAKEN_BACK, 0, move.attempt)), 0, new byte[1])));
-            move.repeatAcks(file, hosts.floor(Section.PARCELS));
+            move.repeatAcks(file, move.readFloor());
         }
     }
 
     /** For a file that was emptied after a move was abandoned: erases what had moved. False if its token is revoked. */
     public static boolean eraseRead(Storage file, Hosts hosts) throws StorageFailure {
         try (var scratch = new Scratch(MOVED, NoteIndex.NOTES)) {
-            new Move(hosts, scratch).repeatAcks(file, hosts.floor(Section.PARCELS));
+            var move = new Move(hosts, scratch);
+            move.repeatAcks(file, move.readFloor());
             return true;
         } catch (StorageFailure e) {
             if (e.kind() != StorageFailure.Kind.REVOKED) throw e;
@@ -145,12 +159,17 @@ public final class Move {
 
         long keysFloor = hosts.floor(Section.KEYS);
         file.forEachPage(Section.KEYS, items -> writeAbove(keysFloor, items));
-        long floor = hosts.floor(Section.PARCELS);
+        long floor = readFloor();
         repeatAcks(file, floor);
         file.forEachPage(Section.PARCELS, items -> copyParcels(floor, items));
         if (!file.continuity().restored())
             file.forEachPage(Section.OWN, this::copyReaches); // A torn copy may lack unread mail.
         writeFingerprints(new byte[0]);
+    }
+
+    private long readFloor() throws StorageFailure {
+        raisedFloor = hosts.floor(Section.PARCELS);
+        return hosts.announcedFloor(raisedFloor);
     }
 
     private void copyReaches(List<Item> items) throws StorageFailure {
@@ -189,8 +208,9 @@ public final class Move {
         hosts.erase(List.copyOf(read));
     }
 
-    private static List<Name> namesOf(Position parcel, long floor) {
-        return Stream.of(parcel, above(floor, parcel))
+    private List<Name> namesOf(Position parcel, long floor) {
+        return Stream.of(parcel, above(raisedFloor, parcel), above(floor, parcel))
+                .distinct()
                 .flatMap(at -> Stream.of(new Name(Section.PARCELS, at), new Name(Section.NOTES, at)))
                 .toList();
     }
@@ -222,7 +242,9 @@ public final class Move {
         var parcels = new ArrayList<Item>();
         var pins = new ArrayList<CopyList.Named>();
         var fingerprints = new WireWriter();
+        var ofEarlierTries = new ArrayList<Name>();
         for (Item item : items) {
+            Set<Long> firstCopies = meet(item);
             Parcel parcel = unmoved(item).orElse(null);
             if (parcel == null) continue;
             Note note = noted.orBlank(parcel);
@@ -231,7 +253,12 @@ public final class Move {
             }
             if (note.acknowledged() > 0 || parcel.hasReadersLabel()) notes.add(note.toItem());
             parcels.add(parcel.toItems().getLast());
-            pins.addAll(firstCopiesIn(parcel.at(above(floor, in(attempt, parcel.position())))));
+            Position at = above(floor, in(attempt, parcel.position()));
+            for (Name name : namesOf(in(attempt, parcel.position()), floor))
+                if (!name.position().equals(at)) ofEarlierTries.add(name);
+            // Without their streams, which get other names if the move is taken back.
+            for (KeyPin copy : parcel.at(at).keyed())
+                if (firstCopies.contains(copy.seq())) pins.add(CopyList.Named.without(copy));
         }
         if (mayBeACopy && !parcels.isEmpty()) {
             hosts.markRestored();
@@ -241,6 +268,7 @@ public final class Move {
         writeAbove(floor, parcels);
         if (!parcels.isEmpty())
             requireFloorBelow(above(floor, parcels.getFirst().name().position()));
+        if (raisedFloor < floor) hosts.erase(ofEarlierTries);
         pin(pins);
         byte[] all = fingerprints.toBytes();
         for (int at = 0; at < all.length; at += RECORD_BYTES)
@@ -249,20 +277,20 @@ public final class Move {
 
     /** Hosts also sign for what is below a floor, and another router may have raised that meanwhile. */
     private void requireFloorBelow(Position first) throws StorageFailure {
-        if (hosts.floor(Section.PARCELS) > first.began())
+        if (hosts.announcedFloor(hosts.floor(Section.PARCELS)) > first.began())
             throw new StorageFailure(
                     StorageFailure.Kind.CONGESTED,
                     "Another router has tidied the mailbox while its mail was moving.",
                     "Open it again.");
     }
 
-    /** Without their streams, which get other names if the move is taken back. */
-    private List<CopyList.Named> firstCopiesIn(Parcel parcel) throws StorageFailure {
+    /** For each of the file's parcels, even one that has moved before. Returns the {@code seq}s of its keyed messages that repeat none. */
+    private Set<Long> meet(Item parcel) throws StorageFailure {
         var originals = new Originals(scratch);
-        var first = new ArrayList<CopyList.Named>();
-        for (KeyPin copy : parcel.keyed()) {
+        var first = new HashSet<Long>();
+        for (KeyPin copy : MailStore.checked(() -> Parcel.of(parcel)).keyed()) {
             originals.onMet(copy);
-            if (!originals.isOnlyARepeat(copy)) first.add(CopyList.Named.without(copy));
+            if (!originals.isOnlyARepeat(copy)) first.add(copy.seq());
         }
         return first;
     }

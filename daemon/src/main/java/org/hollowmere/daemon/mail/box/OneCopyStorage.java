@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
@@ -191,16 +193,28 @@ public final class OneCopyStorage implements Storage {
             var entries = new ArrayList<Entry>();
             for (Item item : some) {
                 entries.add(LocalRecords.entry(item));
-                if (item.name().section() != Section.NOTES) continue;
-                Optional<Item> whole = get(new Name(Section.PARCELS, item.name().position()));
-                if (whole.isPresent())
-                    entries.add(LocalRecords.entry(Parcel.of(whole.get())
-                            .withoutDataUnder(Note.of(item))
-                            .toItems()
-                            .getLast()));
+                if (item.name().section() == Section.NOTES)
+                    entries.addAll(withoutData(item.name().position(), Note.of(item)::covers));
             }
             commit(stamp, entries, List.of());
         });
+    }
+
+    @Override
+    public synchronized void eraseData(Position parcel, Set<Long> seqs) throws StorageFailure {
+        explaining(file, () -> {
+            commit(stamp, withoutData(parcel, seqs::contains), List.of());
+            return true;
+        });
+    }
+
+    /** Its new record, if it is stored. */
+    private List<Entry> withoutData(Position parcel, LongPredicate seqs) throws IOException, Malformed {
+        Item whole = get(new Name(Section.PARCELS, parcel)).orElse(null);
+        return whole == null
+                ? List.of()
+                : List.of(LocalRecords.entry(
+                        Parcel.of(whole).withoutDataOf(seqs).toItems().getLast()));
     }
 
     @Override

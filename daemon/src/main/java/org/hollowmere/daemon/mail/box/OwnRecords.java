@@ -45,6 +45,9 @@ final class OwnRecords {
     /** Asked until the first parcel, since a storage learns of earlier mail as it is moved or listed. */
     private final LongSupplier earliestEpoch;
 
+    /** How far the parcels that failed, and may have been written, went on each stream. */
+    private final StreamMarks failed = new StreamMarks();
+
     private long firstEpoch;
     private long newestParcel;
     private long lists;
@@ -128,12 +131,18 @@ final class OwnRecords {
         while (keptBytes > (keeping ? MAX_KEPT_BYTES : 0)) dropOldest();
     }
 
-    synchronized void onFailed(Parcel parcel, boolean mayBeWritten) {
+    synchronized void onFailed(Parcel parcel, String stream, boolean mayBeWritten) {
+        if (mayBeWritten) failed.raise(stream, parcel.letters().getLast().seq());
         signed.remove(parcel.position().count());
         if (mayBeWritten) parcel.toItems().forEach(item -> retracted.add(item.name()));
         if (mayBeWritten && parcel.hasReadersLabel())
             retractedNotes.put(parcel.blankNote().toItem().name(), parcel.blankNote());
         unsettled.remove(parcel.position().count());
+    }
+
+    /** Whether it has taken back that message, which another run may have shown. */
+    boolean hasTakenBack(String stream, long seq) {
+        return failed.reaches(stream, seq);
     }
 
     /** The newest first, so that an undo that is cut short leaves no gap. */

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail.box;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.wire.Malformed;
@@ -101,10 +102,10 @@ record Parcel(
         return size() + message.data().length <= BYTES_ON_DISK;
     }
 
-    /** The letters that it covers keep only their keys. */
-    Parcel withoutDataUnder(Note note) {
+    /** The letters with those {@code seq}s keep only their keys. */
+    Parcel withoutDataOf(LongPredicate seqs) {
         List<Letter> left = letters.stream()
-                .map(it -> note.covers(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
+                .map(it -> seqs.test(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
                 .toList();
         return new Parcel(position, label, from, storedAt, left, asker, attempt);
     }

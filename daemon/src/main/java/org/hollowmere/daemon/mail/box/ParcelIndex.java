@@ -3,6 +3,7 @@ package org.hollowmere.daemon.mail.box;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -27,7 +28,7 @@ final class ParcelIndex {
     static final String GAPS = "CREATE TABLE gaps (stream TEXT PRIMARY KEY, pass INTEGER) WITHOUT ROWID";
 
     /** What it has lately erased, which a slow host or a page on its way may yet bring. */
-    static final String ERASED = "CREATE TABLE erased (id INTEGER PRIMARY KEY, position BLOB UNIQUE)";
+    static final String ERASED = "CREATE TABLE erased (id INTEGER PRIMARY KEY, position BLOB UNIQUE, pass INTEGER)";
 
     /** It remembers so many, and all that are less than three minutes older than the one that it erases. */
     private static final int REMEMBERED_ERASURES = 16_384;
@@ -128,7 +129,26 @@ final class ParcelIndex {
         return scratch.number("SELECT min(id) FROM parcels WHERE stream = ?", row.stream()) == row.id();
     }
 
+    /** Forgets what another run has erased before these on their streams, which would keep them waiting for ever. */
+    void forgetErasedBefore(List<Row> rows) throws StorageFailure {
+        if (!(storage instanceof LogRecovery.Hosts hosts)) return;
+        var lastOfStream = new HashMap<String, Row>();
+        for (Row row : rows) if (!row.position().isInDrop()) lastOfStream.put(row.stream(), row);
+        var unlisted = new TreeSet<Position>();
+        for (Row row : lastOfStream.values())
+            unlisted.addAll(scratch.query(
+                    "SELECT position FROM parcels WHERE stream = ?1 AND id < ?2 AND pass < (SELECT pass FROM parcels WHERE id = ?2)",
+                    ParcelIndex::position,
+                    row.stream(),
+                    row.id()));
+        hosts.notErased(List.copyOf(unlisted)).forEach(unlisted::remove);
+        for (Position parcel : unlisted) onErased(parcel);
+    }
+
+    /** For a pass that has met it, it stays so, or that pass would show a message twice. */
     boolean isStored(Position parcel, long pass) throws StorageFailure {
+        if (wasErased(parcel))
+            return scratch.number("SELECT count(*) FROM erased WHERE position = ? AND pass >= ?", parcel, pass) > 0;
         return hasMet(parcel, pass) || (!own.hidden().contains(parcel) && storage.holds(parcel));
     }
 
@@ -144,8 +164,7 @@ final class ParcelIndex {
         // Its erasure would hide the gap from later readers, so it waits for the ack of its successor.
         if (!hasShown && hasGap(parcel.label().toString(), pass)) return;
         for (byte[] digest : repeats) scratch.update("REPLACE INTO repeats VALUES (?, ?)", digest, parcel.position());
-        if (!hasShown && repeats.isEmpty())
-            scratch.update("UPDATE parcels SET spent = 1 WHERE position = ?", parcel.position());
+        if (!hasShown && repeats.isEmpty()) onSpent(parcel.position());
     }
 
     void onGap(String stream, long pass) throws StorageFailure {
@@ -181,6 +200,10 @@ final class ParcelIndex {
     /** Some of those that may have nothing left to keep. */
     List<Row> spent() throws StorageFailure {
         return rows("spent ORDER BY id LIMIT " + Storage.MAX_RECORDS);
+    }
+
+    void onSpent(Position parcel) throws StorageFailure {
+        scratch.update("UPDATE parcels SET spent = 1 WHERE position = ?", parcel);
     }
 
     void onNotSpent(Position parcel) throws StorageFailure {
@@ -246,7 +269,10 @@ final class ParcelIndex {
     }
 
     private void rememberErasure(Position parcel) throws StorageFailure {
-        scratch.update("REPLACE INTO erased VALUES (?, ?)", ++erasures, parcel);
+        scratch.update(
+                "REPLACE INTO erased VALUES (?1, ?2, (SELECT pass FROM parcels WHERE position = ?2))",
+                ++erasures,
+                parcel);
         if (erasures % REMEMBERED_ERASURES != 0) return;
         scratch.update(
                 "DELETE FROM erased WHERE id <= ? AND position < ?",

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail.box;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,6 +98,7 @@ final class Removal {
     void finish() throws StorageFailure, Malformed {
         step();
         for (List<Row> rows = parcels.spent(); !rows.isEmpty(); rows = parcels.spent()) {
+            parcels.forgetErasedBefore(rows);
             for (Row row : rows) settle(row, NO_ACK);
             step();
         }
@@ -126,10 +128,18 @@ final class Removal {
         }
         if (!isNeeded && isLink) parcels.onSpentOnceFirst(row.position());
         else if (!isNeeded) erase(row);
-        else if (last == NO_ACK) parcels.onNotSpent(row.position());
+        else if (last == NO_ACK) keepUnread(row);
         else if (upTo > before) notes.add(new Note(row.position(), row.label(), upTo, row.asker()).toItem());
         if (names.size() > Storage.MAX_RECORDS - 2 || notes.size() >= STEP_NOTES || acknowledged.size() >= STEP_KEYS)
             step();
+    }
+
+    /** Its repeats of acknowledged messages lose their data. */
+    private void keepUnread(Row row) throws StorageFailure, Malformed {
+        var repeats = new HashSet<Long>();
+        for (KeyPin copy : KeyPin.parse(row.keyed())) if (keys.isAcknowledged(copy)) repeats.add(copy.seq());
+        parcels.onNotSpent(row.position()); // First, so that a full disk does not fail every later ack.
+        if (!repeats.isEmpty()) storage.eraseData(row.position(), repeats);
     }
 
     /** Readers are shown what follows such a letter without it, so an ack that passes over it does not name it. */

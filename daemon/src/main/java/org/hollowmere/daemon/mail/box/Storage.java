@@ -3,6 +3,7 @@ package org.hollowmere.daemon.mail.box;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.node.Deadline;
 
@@ -97,6 +98,9 @@ public interface Storage extends AutoCloseable {
 
     /** For good, also if a record has not been written yet. */
     void erase(List<Name> names) throws StorageFailure;
+
+    /** Erases the data of a parcel's messages with these {@code seq}s, and leaves their keys. Hosts erase only whole parcels. */
+    default void eraseData(Position parcel, Set<Long> seqs) throws StorageFailure {}
 
     /** Erases what a failed {@link #append} may have written. */
     default void retract(List<Name> names) throws StorageFailure {

@@ -16,6 +16,7 @@ import org.hollowmere.daemon.mail.drop.DropKey;
 import org.hollowmere.daemon.mail.drop.DropSecrets;
 import org.hollowmere.daemon.mail.drop.Letter;
 import org.hollowmere.daemon.mail.drop.Pass;
+import org.hollowmere.daemon.mail.hosts.LetterFates.Fate;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Receipts;
@@ -154,13 +155,17 @@ public final class HostedDrop implements Drop {
         return secrets.erasure(letter, true);
     }
 
-    /** As {@link Storage#holds}. One host's word must not hide another copy of a message. */
+    /** As {@link Storage#holds}. One host's word must not hide another copy of a message, so it must give the letter for a second to keep. */
     boolean holds(Position letter) throws StorageFailure {
-        return !DropWalk.hasExpired(letter, hosts.networkTime())
-                && new LetterFates(hosts, secrets.key(), credential)
-                                .of(List.of(letter), _ -> false)
-                                .get(letter)
-                        == LetterFates.Fate.HELD;
+        if (DropWalk.hasExpired(letter, hosts.networkTime())) return false;
+        Fate fate = new LetterFates(hosts, secrets.key(), credential)
+                .of(List.of(letter), _ -> false)
+                .getOrDefault(letter, Fate.ABSENT);
+        if (!fate.isOnOneHost()) return fate == Fate.HELD;
+        List<Entry> given = hosts.get(secrets.key().letter(letter), credential).filter(DropFormat::isLetter).stream()
+                .toList();
+        return !given.isEmpty()
+                && hosts.writeBack(given, credential).whole(0).standings().size() > 1;
     }
 
     /** Another router may have shut it. The next opening or scan registers it again. */

@@ -132,6 +132,18 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     }
 
     @Override
+    public long announcedFloor(long raised) throws StorageFailure {
+        long announced = floor(Section.OWN);
+        if (announced > raised) announceFloor(announced); // One host may be alone in having it.
+        return Math.max(announced, raised);
+    }
+
+    /** The signed lists have the parcels' floor, and moved mail has none. */
+    private void announceFloor(long epoch) throws StorageFailure {
+        put(List.of(unsealed(RecordType.FLOOR, new Name(Section.OWN, new Position(epoch, 0, 0)))));
+    }
+
+    @Override
     public List<Name> held(List<Name> names) throws StorageFailure {
         var held = new ArrayList<Name>();
         for (int from = 0; from < names.size(); from += MAX_RECORDS) {
@@ -562,12 +574,18 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
         return new Page(items, from.isPresent());
     }
 
-    /** A floor stops below the oldest record that is left, so it erases only tombstones, and what an old disk brings back. */
+    /**
+     * A floor stops below the oldest record that is left, so it erases only tombstones, and what an old disk brings back. But a move
+     * writes old parcels. So, as in Dekker's algorithm, each side writes first and then looks for the other.
+     */
     @Override
     public void compact(long networkTime) throws StorageFailure {
         LogRecovery.Survey parcels = survey(Section.PARCELS, Position.START);
         if (!parcels.isOfAll()) return; // The silent host may have the only honest copy of a parcel.
         long ofParcels = floorBelow(parcels.page(), networkTime);
+        announceFloor(ofParcels);
+        parcels = survey(Section.PARCELS, Position.START);
+        if (!parcels.isOfAll() || floorBelow(parcels.page(), networkTime) < ofParcels) return;
         Map<Section, Long> floors = Map.of(
                 Section.PARCELS,
                 ofParcels,
@@ -613,6 +631,9 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
                 .toList())) {
             Receipts receipts = hosts.write(some);
             hosts.confirm(receipts.answered());
+            // A host that could not write does not say what it holds.
+            if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isAbsent))
+                receipts = hosts.check(some.stream().map(Entry::id).toList(), HostCalls.NO_CREDENTIAL, false);
             for (int i = 0; i < some.size(); i++) {
                 RecordId id = some.get(i).id();
                 int claims = receipts.deleted(i).standings().size();
