@@ -12,6 +12,9 @@
 **Fix.** Accepting a loss first tells the hosts of every seat that the folder knows to be held, and so waits for its host.
 A copy of the folder from before the founding can still open the two alone. So hosts also do not count their lack against a seat that was vacant when they caught up, until they have seen it serve.
 
-**Limits.** That second guard is in memory. It is gone if both restart after they have heard of the third host, and before it has caught up.
+**That second guard was at first only in memory.** After an `add-host` that was never published, the two opened alone. Both restarted once they had heard of the third, which then erased the tip.
+`twoHostsThatOpenedWithoutTheThirdRememberThatWhenTheyRestart` lost it at f14d457b. The file `view` now lists such seats, in the same write that fills them. Earlier versions read it, and their files list none.
+
+`--accept-loss` does not wait for a key that the folder has never seen started, since it may never be. That host's mail is copied when it is back.
 
 **What it costs.** If the third key was never started, and the folder has not published since `init` or since bac96f4a, it must be started or replaced before a loss can be accepted.

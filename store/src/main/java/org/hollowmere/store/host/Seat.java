@@ -68,8 +68,8 @@ final class Seat {
     /** The view in which it caught up from hosts that were all founding. */
     private @Nullable View foundedIn;
 
-    /** The seats that it knew of at its start, has caught up from, or has seen serving. Two hosts can open without a third. */
-    private View company;
+    /** The runs that it has caught up from, and its own. */
+    private List<Run> company = List.of();
 
     Seat(SeatKey key, ViewFile views, Runnable onChange) {
         this.key = key;
@@ -77,7 +77,6 @@ final class Seat {
         this.onChange = onChange;
         address = key.address();
         round = new Round(views.view(), false);
-        company = views.view();
     }
 
     synchronized View view() {
@@ -98,11 +97,11 @@ final class Seat {
     }
 
     /** Another host has answered this one. That may end its run, as {@link Doubts} says. */
-    synchronized void onHeard(Address peer, Standing standing) {
+    synchronized void onHeard(Address peer, Standing standing) throws IOException {
         Run run = run().orElse(null);
         if (run == null) return;
         if (standing.state() == Standing.State.SERVING)
-            company = company.with(view().runOf(peer).stream().toList());
+            views.meet(view().runOf(peer).stream().toList());
         doubts.onHeard(run, view(), peer, standing);
         if (!serving || !doubts.needNewRun(run)) return;
         stop();
@@ -130,7 +129,6 @@ final class Seat {
     synchronized void start(long now, Trust ofDisk) throws IOException {
         stop();
         trust = ofDisk;
-        company = view();
         Run run = view().runOf(address).map(last -> last.next(key.seed(), now)).orElse(null);
         if (run != null) learn(view().with(List.of(run)));
         own = run;
@@ -190,7 +188,7 @@ final class Seat {
             }
             foundedIn = founding || isNew ? round.view : null;
             gone = round.gone;
-            company = round.view;
+            company = round.view.runs();
             caughtUp = true;
         } else {
             round = new Round(round.view, true);
@@ -225,7 +223,7 @@ final class Seat {
         Run theirs = view().runOf(peer).orElse(null);
         if (theirs == null)
             return serving && Math.max(0, unbrokenSince) < replacedAt(peer) - OPERATORS_CLOCK_ERROR.toMillis();
-        return !company.isVacant(theirs.seating().seat())
+        return views.hasMet(theirs.seating().seat())
                 && (serving || (trust == Trust.USED && view().runs().size() == Seating.SEATS));
     }
 
@@ -243,8 +241,9 @@ final class Seat {
         return serving || isVouchedFor;
     }
 
-    synchronized void serve(Run run) {
+    synchronized void serve(Run run) throws IOException {
         trust = Trust.USED;
+        if (run.equals(own)) views.meet(company);
         serving = run.equals(own);
         if (serving) gone = List.of();
     }

@@ -41,6 +41,26 @@ class SeatTest {
         assertThat(seat.knowsWhatIsGoneFor(third)).isTrue();
     }
 
+    @Test
+    void aRestartForgetsNeitherThatNorThatItHasServed() throws Exception {
+        var key = new SeatKey(
+                "test",
+                keys.getFirst().seed(),
+                View.of(all.group(), all.seatings().subList(0, 2)));
+        Address third = keys.getLast().address();
+        serving(key, Standing.State.CATCHING_UP, 1000).learn(all);
+
+        for (int restarts = 0; restarts < 3; restarts++) {
+            assertThat(restarted(key).knowsWhatIsGoneFor(third)).isFalse();
+        }
+        Seat seat = restarted(key);
+        assertThat(seat.knowsWhatIsGoneFor(keys.get(1).address())).isTrue();
+        seat.onHeard(third, standing(seat, Standing.State.SERVING));
+        for (int restarts = 0; restarts < 3; restarts++) {
+            assertThat(restarted(key).knowsWhatIsGoneFor(third)).isTrue();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"SERVING,true", "CATCHING_UP,false"})
     void againstAFormerOnlyIfThereHasBeenNoBreakSince(Standing.State donors, boolean counts) throws Exception {
@@ -75,6 +95,12 @@ class SeatTest {
 
         assertThat(added.replace("test", root, 2, false).seating().formers())
                 .containsExactly(added.planned().hosts().getLast());
+    }
+
+    private Seat restarted(SeatKey key) throws IOException {
+        var seat = new Seat(key, new ViewFile(folder.resolve("view"), key.view()), () -> {});
+        seat.start(2000, Trust.USED);
+        return seat;
     }
 
     private Seat serving(SeatKey key, Standing.State donors, long now) throws IOException {
