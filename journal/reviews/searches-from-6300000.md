@@ -6,9 +6,10 @@
 | newsroom | the first 1,500 | ca6302b1 | none |
 | newsroom | the next 2,400, and a few more | the same as the store's | 4 |
 
-All four break `RECOVERY`. In the three that were shrunk, what the program said is true, and the judge has no case for it. The judge was not changed.
+All four broke `RECOVERY`. They were first taken for gaps in the judge, and only one was.
 
-- **6302297 and 6303436.** A journalist replies while only one host answers, and so cannot see a colleague's confirmed reply. The source is told that the order of the two is unknown. `Judge.withoutUnknownOrder` allows that only for replies that overlap or were destroyed. 6303407 has the same sentence, and was not shrunk.
-- **6303901.** A spare folder publishes, and the main one then changes the retention while the hosts are closed. `publish --accept-loss` opens them, and says that its renewal does not hold. The next renewal does.
+- **6302297 and 6303436** were [a desk's fault](../bugs/reply-is-numbered-on-one-hosts-word.md), and **6303407** was [another](../bugs/deleted-thread-restarts-reply-numbers.md).
+- **6303901.** A spare folder publishes, and the main one then changes the retention. `publish` fails, and says that its renewal does not hold, as it must. The judge allowed no failure without a fault.
+  It now allows that sentence if a host goes by a renewal which the spare signed, which the main folder lacked, and whose retention differs. It still allows none in the final checks.
 
 The judge also excuses a deleted tip that comes back, once its tombstone has expired and a disk is lost. So the search cannot find [that kind of fault](../bugs/two-restarts-revive-a-deleted-tip.md).

@@ -162,7 +162,9 @@ final class Judge {
         boolean awaitsPerson = truth.diskLosses() > 0 && world.administrator.isNeeded();
         boolean dismissed = reason.contains("does not allow this") && world.administrator.hasDismissed(person.name);
         if (world.calm.hasLastedSince(person.startedAt) && !dismissed) {
-            boolean expected = NOT_A_FAULT.matcher(reason).find();
+            boolean expected = NOT_A_FAULT.matcher(reason).find()
+                    || (reason.contains("Another copy of the folder has signed since")
+                            && world.administrator.isOverruledBySpare());
             if (awaitsPerson && WAITS_FOR_A_HOST.matcher(reason).find()) log.count(CLOSED);
             else log.check(Rule.RECOVERY, expected, person.name, "fails with no fault: " + reason);
         }

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
@@ -19,6 +21,7 @@ import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.SeatKey;
@@ -40,6 +43,9 @@ final class SimAdministrator extends Person {
 
     /** The file {@code roster} of the spare folder. */
     private @Nullable RosterFile spare;
+
+    /** The renewals that the spare folder has signed, and that the main one lacked when it last began to publish. */
+    private final Set<RosterEntry.Renewal> unknownRenewals = new HashSet<>();
 
     /** The count of disk losses when a host's replacement was signed. */
     private int diskLossesAtRemoval = -1;
@@ -71,6 +77,15 @@ final class SimAdministrator extends Person {
         return honest.stream().anyMatch(host -> host.says(HostStatus.Warning.CLOSED))
                 || honest.stream().noneMatch(host -> existing.containsAll(host.knownHosts()))
                 || honest.stream().allMatch(host -> host.contents().directory() == null);
+    }
+
+    /** Whether a host goes by a renewal of the spare folder's that the main one lacked, and that has another retention. */
+    boolean isOverruledBySpare() {
+        return world.hosts.stream()
+                .flatMap(host -> Stream.ofNullable(host.contents().directory()))
+                .map(directory -> directory.roster().renewal())
+                .anyMatch(renewal -> unknownRenewals.contains(renewal)
+                        && renewal.retentionDays() != roster().terms().retentionDays());
     }
 
     boolean employs(String journalist) {
@@ -163,6 +178,7 @@ final class SimAdministrator extends Person {
             Administration folder = Administration.open(copy, today());
             folder.renew(
                     Administration.DEFAULT_ROSTER_DAYS, folder.roster().terms().retentionDays());
+            unknownRenewals.add(folder.roster().renewal());
             try {
                 var _ = RosterPublication.publish(
                         folder.folder().roster(),
@@ -205,6 +221,7 @@ final class SimAdministrator extends Person {
     }
 
     private void publish(SimProcess process, boolean acceptLoss) throws Problem {
+        open().roster().all(RosterEntry.Renewal.class).forEach(unknownRenewals::remove);
         RosterPublication.Result result = RosterPublication.publish(
                 open().folder().roster(),
                 dial(process).network(),

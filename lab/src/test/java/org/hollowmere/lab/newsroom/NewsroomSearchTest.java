@@ -60,6 +60,13 @@ class NewsroomSearchTest {
     }
 
     @Test
+    void aRenewalMayBeRefusedIfTheSpareFolderHasPublishedAnotherRetention() throws Exception {
+        Log log = StoryRun.run(RandomStory.draw(6_303_901));
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.lines()).anyMatch(line -> line.contains("renewal does not hold"));
+    }
+
+    @Test
     void aSeedGivesTheSameHistoryEveryTime() throws Exception {
         for (int i = 1; i <= 5; i++) {
             Story story = RandomStory.draw(Seeds.of(i));

@@ -560,6 +560,79 @@ class RegressionStoriesTest {
         assertThat(log.lines()).anyMatch(line -> line.endsWith("sees [tip 0, tip 1]"));
     }
 
+    @Test
+    void twoHostsThatOpenedWithoutTheThirdRememberThatWhenTheyRestart() throws Exception {
+        for (int millis = 250; millis <= 3_000; millis += 250) {
+            Log log = play(
+                    2,
+                    // The third host is started, but the folder never hears that it has its seat.
+                    new Begin(0, new Fault.WrongNetworkTime(0, Duration.ofDays(45))),
+                    new Step.ChangeHosts(0),
+                    DONE,
+                    new End(0),
+                    new Wait(120_000),
+                    new Tip(0, 0, 1, 0),
+                    DONE,
+                    new Wait(30_000),
+                    new Step.Skip(45 * 24),
+                    new Begin(0, new Fault.Kill(2)),
+                    new Begin(1, new Fault.EmptyDisk(0)),
+                    new Begin(2, new Fault.EmptyDisk(1)),
+                    new Step.Renew(30),
+                    DONE,
+                    new Step.Publish(true),
+                    DONE,
+                    new End(0),
+                    new Wait(millis),
+                    new Begin(1, new Fault.Kill(0)),
+                    new Begin(2, new Fault.Kill(1)));
+            assertThat(told(log, "admin")).anyMatch(line -> line.matches("day 45.*is on hosts \\[1, 2].*"));
+            assertThat(log.lines()).anyMatch(line -> line.endsWith("sees [tip 0, tip 1]"));
+        }
+    }
+
+    @Test
+    void aReplyFollowsAColleaguesThoughASecondHostAnswersOnlyAfterItsDeskHasFetched() throws Exception {
+        for (int millis = 8_000; millis <= 20_000; millis += 3_000) {
+            Log log = play(
+                    2,
+                    new Tip(0, 0, 1, 0),
+                    DONE,
+                    new Fetch(0, 1),
+                    new Fetch(1, 1),
+                    DONE,
+                    new Step.Reply(0, 0, 0),
+                    DONE,
+                    new Begin(0, new Fault.Pause(0)),
+                    new Step.Reply(1, 0, 0),
+                    new Wait(millis));
+            assertThat(told(log, "source 0")).noneMatch(line -> line.contains("The order of the replies"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aReplyIsNumberedPastOneOfAThreadThatWasDeletedWhileItsSourceWrote(int author) throws Exception {
+        Log log = play(
+                2,
+                new Tip(0, 0, 1, 0),
+                DONE,
+                new Tip(0, 0, 1, 90),
+                new Fetch(0, 1),
+                new Wait(20_000),
+                new Step.Reply(0, 0, 0),
+                new Wait(20_000),
+                new Step.DeleteThread(0, 0),
+                new Wait(20_000),
+                new Fetch(author, 1),
+                DONE,
+                new Fetch(author, 1),
+                DONE,
+                new Step.Reply(author, 0, 0),
+                DONE);
+        assertThat(log.lines()).anyMatch(line -> line.matches(".*source 0 +sees \\[reply 3]"));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anOverdueTipThatOnlyAReplacedHostHasIsCopiedWithItsFile(boolean isLate) throws Exception {

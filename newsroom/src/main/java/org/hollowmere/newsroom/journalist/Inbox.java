@@ -211,7 +211,7 @@ public final class Inbox {
 
     /** Takes note of a reply that this desk will never show, so that its next one is numbered past it. */
     synchronized void onReplyMissed(ThreadId thread, int number) throws IOException {
-        if (number >= nextReplyNumber(thread))
+        if (!index.entriesOf(thread).isEmpty() && number >= nextReplyNumber(thread))
             vault.put(Vault.Kind.MISSED_REPLIES, thread, out -> out.u32(Letter.after(number)));
     }
 

@@ -18,6 +18,8 @@ import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.node.problem.Problem;
 
 /**
  * Marks the threads that have had a reply which this desk will never show: it was deleted before the desk had fetched it, or
@@ -65,6 +67,17 @@ final class MissingReplies {
                         inbox.onReplyMissed(earlier.getFirst().thread(), number.getAsInt());
                 }
             }
+        }
+    }
+
+    /**
+     * The logs may have shown a reply's tombstone while this desk did not have its thread. Only today's box is listed, which the
+     * next reply names anyway: another would let a host link the two.
+     */
+    void countDeletedToday(ThreadKeys thread, HostGroup hosts) throws Problem, IOException {
+        for (Tombstone reply : hosts.deletedIn(thread.replyBox(hosts.dayForWriting()))) {
+            OptionalInt number = thread.numberOfReply(reply);
+            if (number.isPresent()) inbox.onReplyMissed(thread.id(), number.getAsInt());
         }
     }
 

@@ -68,6 +68,10 @@ public record Records(NewsroomId newsroom) implements Format {
         return select(tags, Kind.LETTER, Kind.PROVISIONAL_LETTER, Kind.NOTE, Kind.DELETION);
     }
 
+    public static Selection deletionsIn(MailboxTag box) {
+        return select(List.of(new Tag(box.reveal())), Kind.DELETION).inlined();
+    }
+
     /** Every letter and tombstone. It takes a {@link Credential}. */
     public static Selection letters() {
         return select(List.of(), Kind.LETTER, Kind.PROVISIONAL_LETTER, Kind.DELETION);

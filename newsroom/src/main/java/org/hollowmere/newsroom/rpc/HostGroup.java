@@ -18,6 +18,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
@@ -205,6 +206,18 @@ public final class HostGroup {
         } catch (Problem _) {
             return Optional.empty();
         }
+    }
+
+    /** As far as the first page of each host's listing shows. */
+    public List<Tombstone> deletedIn(MailboxTag box) throws Problem {
+        Page page = call(() -> client().read(
+                        Records.deletionsIn(box), new byte[0], Cursor.START, _ -> true, patience(Assurance.CONFIRMED)));
+        var tombstones = new ArrayList<Tombstone>();
+        for (Found found : page.found()) {
+            if (records.open(found.entry()) instanceof NewsroomRecord.Deletion deletion)
+                tombstones.add(deletion.tombstone());
+        }
+        return tombstones;
     }
 
     /** Those of the items for which a host shows a tombstone. Its word is not enough, or it could hide any letter. */
