@@ -164,6 +164,14 @@ final class MailHostsCommand {
             // journal/decisions/mailboxes-on-the-store.md.
             @Option(names = "--seized", description = "The old host may be in other hands, so copy nothing from it.")
                     boolean seized,
+            // Lets two seats be replaced at once. Off because two empty disks close the group. Turn it on when two
+            // hosts
+            // are gone for good. See journal/bugs/two-gone-mail-hosts-cannot-be-replaced.md.
+            @Option(
+                            names = "--lost",
+                            description =
+                                    "The old host is gone for good, so replace it even though another seat's new host does not serve yet.")
+                    boolean lost,
             @Option(
                             names = "--cancel",
                             description =
@@ -175,7 +183,8 @@ final class MailHostsCommand {
         if (seat < 1 || seat > Seating.SEATS)
             throw new Problem("There is no seat " + seat + ".", "The seats are 1, 2 and 3.");
         if (cancel) {
-            if (seized) throw new Problem("--cancel does not go with --seized.", "Nothing was changed.");
+            if (seized || lost)
+                throw new Problem("--cancel does not go with --seized or --lost.", "Nothing was changed.");
             GroupFolder group = GroupFolder.open(folder);
             List<Path> deleted = online(
                     group,
@@ -191,7 +200,7 @@ final class MailHostsCommand {
                             .collect(Collectors.joining("\n")));
             return;
         }
-        Path file = GroupFolder.open(folder).replace(seat - 1, seized);
+        Path file = GroupFolder.open(folder).replace(seat - 1, seized, lost);
         output.show(Json.object("ok", true, "file", file.toString()), file.toString());
         output.progress(
                 "Start a router on the new machine with --mail-host and that file. Keep both other hosts running until"
@@ -315,7 +324,8 @@ final class MailHostsCommand {
             case CATCHING_UP -> throw new Problem("The hosts are still catching up.", "Run this command again.");
             case HOST_MISSING ->
                 throw new Problem(
-                        "Not all three hosts answer. Nothing was changed.", "Start them, and run this command again.");
+                        "Not all three hosts answer. Nothing was changed.",
+                        "Start them, and run this command again. If one is gone for good, use `hollowmere mail-hosts replace SEAT`.");
             case LOSS ->
                 throw new Problem(
                         "The group has served before, and two hosts have empty disks. Nothing was changed.",

@@ -44,6 +44,18 @@ class GroupFolderTest {
     }
 
     @Test
+    void twoHostsThatAreGoneForGoodCanBothBeReplaced(@TempDir Path folder) throws Exception {
+        GroupFolder group = GroupFolder.create(folder);
+        View before = hostsInANewToken(folder);
+        group.replace(1, false);
+
+        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("add --lost");
+        assertThat(key(group.replace(2, false, true)).view().formers())
+                .containsExactly(before.hosts().get(2));
+        assertThat(group.seats().waiting()).map(Seating::number).containsExactly(4, 5);
+    }
+
+    @Test
     void aSeizedHostIsOustedAtOnce(@TempDir Path folder) throws Exception {
         SeatKey newcomer = HostedStore.readKey(GroupFolder.create(folder).replace(2, true), MailPolicy.PURPOSE);
 

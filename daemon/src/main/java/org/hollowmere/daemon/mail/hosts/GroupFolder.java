@@ -254,14 +254,19 @@ public final class GroupFolder {
      * nobody is told before the new one starts, unless the old one is {@code seized}.
      */
     public Path replace(int seat, boolean seized) throws Problem {
+        return replace(seat, seized, false);
+    }
+
+    /** @param lost whether the holder is gone for good, so that another seat's new host may never serve without this one */
+    public Path replace(int seat, boolean seized, boolean lost) throws Problem {
         update(known -> {
             Seating other = known.newcomerBeside(seat).orElse(null);
-            if (other != null && !seized) {
+            if (other != null && !seized && !lost) {
                 throw new Problem(
                         "The new host of seat %d (host-%d.key) is not known to serve yet, and replacing two at once would close the group."
                                 .formatted(other.seat() + 1, other.number()),
-                        "Start it, and run `hollowmere mail-hosts status` until it serves. If it is never to be started, run `hollowmere mail-hosts replace %d --cancel`."
-                                .formatted(other.seat() + 1));
+                        "Start it, and run `hollowmere mail-hosts status` until it serves. If it is never to be started, run `hollowmere mail-hosts replace %d --cancel`. If the host of seat %d is gone for good too, add --lost."
+                                .formatted(other.seat() + 1, seat + 1));
             }
             Seats.Change change =
                     known.numberedAbove(KeyFiles.lastNumberIn(folder)).replace(MailPolicy.PURPOSE, root, seat, seized);
