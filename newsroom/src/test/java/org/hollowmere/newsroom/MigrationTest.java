@@ -25,6 +25,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Administration.Leaving;
+import org.hollowmere.newsroom.admin.RosterFile;
 import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
@@ -264,6 +265,31 @@ class MigrationTest {
             Administration.migrate(root.resolve("admin"), Optional.of(root.resolve("admin/roster-of-hosts")), day);
             newsroom.publish();
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada", "Ben");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void migratingTheHostsRosterKeepsASeizedHostOut(boolean hasAnotherSeatThere) throws Exception {
+        copy(2);
+        Path folder = root.resolve("admin");
+        Path ofHosts = Files.copy(folder.resolve("roster"), root.resolve("roster-of-hosts"));
+        Address first = OldHostKey.parseAny(Files.readString(folder.resolve("host-1.key")))
+                .address();
+        Address seized = OldHostKey.parseAny(Files.readString(folder.resolve("host-2.key")))
+                .address();
+        outnumberWithVersion2(folder, 9, hasAnotherSeatThere ? List.of(seized) : List.of(first, seized));
+        Administration admin = Administration.migrate(folder, Optional.empty(), day);
+        int successor = admin.replaceHost("2", Leaving.SEIZED);
+
+        for (int times = 0; times < 2; times++) {
+            RosterFile file =
+                    Administration.migrate(folder, Optional.of(ofHosts), day).file();
+
+            assertThat(file.hosts().held().hosts()).hasSize(2).contains(first).doesNotContain(seized);
+            assertThat(file.seats()).isEqualTo(file.hosts().held());
+            assertThat(file.seats().formers()).isEmpty();
+            assertThat(file.newcomer()).isEqualTo(hasAnotherSeatThere ? successor + 1 : successor);
         }
     }
 

@@ -99,6 +99,44 @@ class SpareFolderTest {
     }
 
     @Test
+    void suchAKeyDoesNotHideThatARemovalHasMissedANewerDesk(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            Administration spare = spare(newsroom, root);
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.admin.addJournalist(new Journalist(JournalistId.of(new Seed(new byte[Seed.SIZE])), "Ben"));
+            newsroom.replace(2, Leaving.LOST);
+            newsroom.awaitCaughtUp();
+            newsroom.publish();
+
+            spare.removeJournalist("Ben");
+            spare.replaceHost("2", Leaving.RETIRED);
+
+            assertThatThrownBy(() -> publish(newsroom, spare))
+                    .hasMessageContainingAll("must not be started", "only an earlier desk of Ben");
+        }
+    }
+
+    @Test
+    void noInvitationIsMadeThatWouldBelieveARosterFromBeforeAnOldCopysRemoval(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            Administration spare = spare(newsroom, root);
+            for (int times = 0; times < 2; times++) newsroom.admin.renew(90, 30);
+            int withBen = newsroom.publish().file().roster().terms().number();
+
+            spare.removeJournalist("Ben");
+            assertThat(publish(newsroom, spare).notes())
+                    .anyMatch(note -> note.contains("only then make the new invitation"));
+            assertThatThrownBy(() -> reopen(newsroom, root).invite(List.of())).hasMessageContaining("has been removed");
+
+            reopen(newsroom, root).renew(90, 30);
+            assertThat(publish(newsroom, spare).notes()).isEmpty();
+            assertThat(reopen(newsroom, root).invite(List.of()).roster()).isGreaterThan(withBen);
+        }
+    }
+
+    @Test
     void anOldCopyOustsASeizedHostThatItHasNeverHeardOf(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             Administration spare = spare(newsroom, root);
@@ -131,7 +169,10 @@ class SpareFolderTest {
             RosterPublication.Result result = publish(newsroom, spare);
             assertThat(result.holders()).hasSize(3);
             assertThat(result.notes())
-                    .containsExactly("Ben is not in the roster, because of another copy of the folder.");
+                    .satisfiesExactly(
+                            note -> assertThat(note)
+                                    .isEqualTo("Ben is not in the roster, because of another copy of the folder."),
+                            note -> assertThat(note).startsWith("No invitation yet"));
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada");
             assertThat(reopen(newsroom, root).file().seatings())
                     .map(Seating::number)

@@ -315,9 +315,9 @@ final class NewsroomCommand {
         signed(admin);
         System.out.println(
                 "Check that list first: whoever is in it can read new tips. Upgrade and start every host before you publish.");
-        if (admin.file().newcomer() != 0) {
-            System.out.println("A newsroom needs a second host. Start one with --newsroom-host "
-                    + admin.folder().hostKey(admin.file().newcomer()) + ".");
+        for (Seating newcomer : admin.file().hosts().newcomers()) {
+            System.out.println("The newsroom needs a new host. Start one with --newsroom-host "
+                    + admin.folder().hostKey(newcomer.number()) + ", unless you have.");
         }
         if (!admin.file().seats().formers().isEmpty()) {
             System.out.println(

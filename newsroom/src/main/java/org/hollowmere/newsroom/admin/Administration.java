@@ -124,8 +124,8 @@ public final class Administration {
             OldFolder old = OldFolder.read(path, published);
             folder.checkSigned(root, old.newsroom());
             var statements = new ArrayList<Statement>();
-            if (!OldFolder.isUnmigrated(path)) {
-                RosterFile earlier = RosterFile.read(folder.roster());
+            RosterFile earlier = OldFolder.isUnmigrated(path) ? null : RosterFile.read(folder.roster());
+            if (earlier != null) {
                 if (published.isEmpty() || earlier.foundsUntil() == 0)
                     throw new Problem(
                             path + " has been migrated already.",
@@ -137,6 +137,7 @@ public final class Administration {
             Seats hosts =
                     Seats.of(View.of(GroupId.of(root), old.seatings(root))).numberedAbove(old.lastHostNumber());
             var administration = new Administration(folder, root, firstFile(root, statements, hosts, today), today);
+            if (earlier != null) administration.keepReplacementsOf(earlier);
             if (administration.file.seatings().size() == 1) administration.seat(1, false);
             administration.sign(List.of());
         });
@@ -170,6 +171,11 @@ public final class Administration {
     public Invitation invite(List<String> routers) throws Problem {
         if (routers.size() > Invitation.MAX_ROUTERS) {
             throw new Problem("An invitation names at most " + Invitation.MAX_ROUTERS + " routers.", "Name fewer.");
+        }
+        if (!roster().numberCoversDismissals()) {
+            throw new Problem(
+                    "Two copies of the folder have signed, so with this invitation an old or hostile host could still name a journalist who has been removed.",
+                    "Run `hollowmere newsroom renew` and `publish` first.");
         }
         Invitation invitation = file.invitation(routers);
         folder.write(folder.invitation(), invitation.link() + "\n");
@@ -271,6 +277,28 @@ public final class Administration {
     private static RosterFile firstFile(Seed root, List<Statement> statements, Seats hosts, int today) throws Problem {
         Roster roster = Roster.of(NewsroomId.of(root), signed(root, statements)).orElseThrow();
         return new RosterFile(roster, hosts, Optional.empty(), today + DEFAULT_ROSTER_DAYS);
+    }
+
+    /** A seating of an earlier migration holds if its seat has the same host in this one. A seized host with another seat is replaced again. */
+    private void keepReplacementsOf(RosterFile earlier) throws Problem {
+        View now = file.hosts().held();
+        boolean isRepeat = earlier.roster()
+                .all(Founding.class)
+                .allMatch(it -> roster().all(Founding.class).anyMatch(it::equals));
+        View before = isRepeat
+                ? now
+                : View.of(
+                        now.group(),
+                        OldFolder.read(folder.path(), Optional.empty()).seatings(root));
+        Seats kept = earlier.hosts()
+                .without(it -> it.rank() == 0 || !before.hostIn(it.seat()).equals(now.hostIn(it.seat())));
+        file = file.with(new Seats(now.merge(kept.held()), kept.pending(), kept.lastNumber())
+                .numberedAbove(file.hosts().lastNumber()));
+        for (Seating each : file.hosts().held().seatings()) {
+            boolean wasSeized = before.hosts().contains(each.host())
+                    && !earlier.hosts().held().hosts().contains(each.host());
+            if (wasSeized) seat(each.seat(), true);
+        }
     }
 
     private Seating host(String label) throws Problem {

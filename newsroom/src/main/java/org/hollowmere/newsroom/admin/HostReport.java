@@ -16,20 +16,20 @@ record HostReport(RosterFile file, View view, Quorum holders) {
         return file.hosts().learn(view, holders::hasCaughtUp);
     }
 
-    /** Fails if a replacement that this folder has signed cannot have the effect that was meant. */
-    void checkSeated() throws Problem {
+    /** A replacement that this folder has signed, and that cannot have the effect that was meant. */
+    Optional<Problem> failedSeating() {
         RosterFile now = file.with(seats());
         Seating lost = now.hosts().conflicts().stream().findFirst().orElse(null);
-        if (lost == null) return;
+        if (lost == null) return Optional.empty();
         String holder = now.label(now.seatings().stream()
                 .filter(it -> it.seat() == lost.seat())
                 .findFirst()
                 .orElseThrow());
-        throw new Problem(
+        return Optional.of(new Problem(
                 "The roster was published, but this folder's host-%d.key must not be started: another copy of the folder has given that place to its host %s."
                         .formatted(lost.number(), holder),
                 "Put the file `roster` beside the root key. Then run `hollowmere newsroom replace-host %s` again, with --seized if it is in other hands, or with --cancel if it is to stay."
-                        .formatted(holder));
+                        .formatted(holder)));
     }
 
     List<String> notes() {

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.admin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -161,10 +162,15 @@ public final class RosterPublication implements AutoCloseable {
         var notes = new ArrayList<>(union.notes());
         notes.addAll(hosts.notes());
         notes.addAll(save(path, file, updated));
-        hosts.checkSeated();
-        union.checkRemoved(notes);
-        union.checkRenewed(notes);
-        return new Result(updated, took.standings().keySet(), notes);
+        // All are told at once: the file has the hosts' roster by now, so the next run would not notice them.
+        List<Problem> failures = Stream.of(hosts.failedSeating(), union.failedRemoval(), union.failedRenewal())
+                .flatMap(Optional::stream)
+                .toList();
+        if (failures.isEmpty()) return new Result(updated, took.standings().keySet(), notes);
+        throw new Problem(
+                Stream.concat(failures.stream().map(Problem::what), notes.stream())
+                        .collect(joining(" ")),
+                failures.stream().map(Problem::hint).collect(joining(" ")));
     }
 
     /** Another migration was published first, so this one's hosts count for nothing: it may have seated one that was removed. */

@@ -51,11 +51,14 @@ final class Union {
             if (!roster.terms().names(each.id()))
                 notes.add(each.name() + " is not in the roster, because of another copy of the folder.");
         }
+        if (!roster.numberCoversDismissals())
+            notes.add(
+                    "No invitation yet keeps an old or hostile host from naming a removed journalist. Put this file beside the root key, renew, publish again, and only then make the new invitation.");
         return notes;
     }
 
     /** A removal is final, so it is not inferred from a name. But whoever meant one must not think it done. */
-    void checkRemoved(List<String> notes) throws Problem {
+    Optional<Problem> failedRemoval() {
         List<Journalist> removedHere = own.all(RosterEntry.Dismissal.class)
                 .map(RosterEntry.Dismissal::journalist)
                 .toList();
@@ -64,22 +67,24 @@ final class Union {
                 .map(Journalist::name)
                 .filter(name -> !JournalistNames.namesakes(removedHere, name).isEmpty())
                 .toList();
-        if (back.isEmpty()) return;
-        throw new Problem(
-                "This copy of the folder has removed only an earlier desk of " + String.join(" and ", back) + ". "
-                        + String.join(" ", notes),
-                "The file now has the hosts' roster. Put it beside the root key, remove them again if they have left, renew, and publish again.");
+        if (back.isEmpty()) return Optional.empty();
+        return Optional.of(
+                new Problem(
+                        "This copy of the folder has removed only an earlier desk of " + String.join(" and ", back)
+                                + ".",
+                        "The file now has the hosts' roster. Put it beside the root key, remove them again if they have left, renew, and publish again."));
     }
 
-    /** Fails if the hosts' terms are not at least those that the folder has signed. */
-    void checkRenewed(List<String> notes) throws Problem {
+    /** It has failed if the hosts' terms are not at least those that the folder has signed. */
+    Optional<Problem> failedRenewal() {
         Roster.Terms now = roster.terms();
         if (now.expires() >= own.terms().expires()
-                && now.retentionDays() == own.terms().retentionDays()) return;
-        throw new Problem(
-                "Another copy of the folder has signed since, so this one's renewal does not hold. Its other changes were published. The roster is out of date from "
-                        + LocalDate.ofEpochDay(now.expires()) + ", and mail is kept for " + now.retentionDays()
-                        + " days. " + String.join(" ", notes),
-                "The file now has the hosts' roster. Put it beside the root key, check `hollowmere newsroom show`, renew, and publish again.");
+                && now.retentionDays() == own.terms().retentionDays()) return Optional.empty();
+        return Optional.of(
+                new Problem(
+                        "Another copy of the folder has signed since, so this one's renewal does not hold. Its other changes were published. The roster is out of date from "
+                                + LocalDate.ofEpochDay(now.expires()) + ", and mail is kept for " + now.retentionDays()
+                                + " days.",
+                        "The file now has the hosts' roster. Put it beside the root key, check `hollowmere newsroom show`, renew, and publish again."));
     }
 }

@@ -123,6 +123,16 @@ public final class Roster {
                 .map(type::cast);
     }
 
+    /**
+     * Whether every roster of this number or a higher one has all of these dismissals, which is what an invitation relies on.
+     * Another copy of the folder may have signed one that lacks some.
+     */
+    public boolean numberCoversDismissals() {
+        return all(Renewal.class)
+                .allMatch(each ->
+                        each.number() < terms.number() || each.dismissed().containsAll(dismissed));
+    }
+
     /** Grows with every hiring, dismissal and renewal. */
     public int revision() {
         return (int) (entries.size() - all(Renewal.class).count()) + terms().number();

@@ -78,7 +78,14 @@ public record View(GroupId group, List<Run> runs) {
     }
 
     public boolean isVacant(int seat) {
-        return runs.stream().noneMatch(run -> run.seating().seat() == seat);
+        return hostIn(seat).isEmpty();
+    }
+
+    public Optional<Address> hostIn(int seat) {
+        return runs.stream()
+                .filter(run -> run.seating().seat() == seat)
+                .map(Run::host)
+                .findFirst();
     }
 
     public Optional<Run> runOf(Address host) {
