@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -87,10 +89,28 @@ class StoreSearchTest {
     @CsvSource({"false,false", "false,true", "true,false", "true,true"})
     void aHostThatTwoOldDisksForgotMakesNoReadUntilAllHaveCaughtUp(boolean isTwin, boolean thirdRestarts)
             throws Exception {
+        forgetSuccessor(List.of(isTwin ? new Step.Twin(0, false) : new Step.Replace(0, false, false)), thirdRestarts);
+    }
+
+    @Test
+    void norDoesOneWhoseClockWasAheadWhenItStarted() throws Exception {
+        forgetSuccessor(
+                List.of(
+                        new Step.Replace(0, false, false),
+                        new Step.WrongClock(3, true, 5),
+                        new Step.Stop(3, Step.Disk.INTACT),
+                        new Step.Start(3),
+                        new Step.Wait(60_000),
+                        new Step.WrongClock(3, true, 0)),
+                false);
+    }
+
+    private static void forgetSuccessor(List<Step> succession, boolean thirdRestarts) throws Exception {
         Step.Wait settle = new Step.Wait(120_000);
-        List<Step> steps = List.of(
-                new Step.CutHost(0, ~0),
-                isTwin ? new Step.Twin(0, false) : new Step.Replace(0, false, false),
+        var steps = new ArrayList<Step>(List.of(new Step.CutHost(0, ~0)));
+        steps.addAll(succession);
+        Collections.addAll(
+                steps,
                 settle,
                 new Step.CutHost(3, ~0),
                 new Step.Stop(1, Step.Disk.OLD),

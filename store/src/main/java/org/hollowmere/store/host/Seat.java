@@ -68,9 +68,6 @@ final class Seat {
     /** The view in which it caught up from hosts that were all founding. */
     private @Nullable View foundedIn;
 
-    /** The runs that it has caught up from, and its own. */
-    private List<Run> company = List.of();
-
     Seat(SeatKey key, ViewFile views, Runnable onChange) {
         this.key = key;
         this.views = views;
@@ -91,7 +88,12 @@ final class Seat {
     synchronized void learn(View other) throws IOException {
         View before = view();
         if (!views.learn(other)) return;
-        doubts.onLearnt(before, view(), unbrokenSince);
+        // It still answers as catching up, so a new run counts on being copied from.
+        if (!serving) {
+            caughtUp = false;
+            unbrokenSince = 0;
+        }
+        doubts.onLearnt(before, view(), unbrokenSince > 0);
         round = new Round(view(), false);
         onChange.run();
     }
@@ -188,7 +190,6 @@ final class Seat {
             }
             foundedIn = founding || isNew ? round.view : null;
             gone = round.gone;
-            company = round.view.runs();
             caughtUp = true;
         } else {
             round = new Round(round.view, true);
@@ -241,11 +242,14 @@ final class Seat {
         return serving || isVouchedFor;
     }
 
-    synchronized void serve(Run run) throws IOException {
+    /** False if its run has ended meanwhile, or its view has changed. */
+    synchronized boolean serve(Ready ready) throws IOException {
+        if (!readyToServe().equals(Optional.of(ready))) return false;
         trust = Trust.USED;
-        if (run.equals(own)) views.meet(company);
-        serving = run.equals(own);
-        if (serving) gone = List.of();
+        views.meet(view().runs());
+        serving = true;
+        gone = List.of();
+        return true;
     }
 
     synchronized Standing standing(boolean hasAllChunks, int percentFull) {

@@ -273,7 +273,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         if (ready == null) return;
         new Upkeep(shelf, bulk).erase(ready.gone());
         shelf.setTrust(Trust.USED);
-        seat.serve(ready.run());
+        if (!seat.serve(ready)) return;
         mayRetakeAtOnce = false;
         onOwnChange();
         upkeepDue.raise();

@@ -71,6 +71,18 @@ class SeatTest {
         assertThat(seat.knowsWhatIsGoneFor(keys.getFirst().address())).isEqualTo(counts);
     }
 
+    /** Its answers still say that it is catching up, from which the new run concludes that it will be a donor. */
+    @Test
+    void aHostThatHearsOfANewRunJustBeforeItServesCopiesFromThatToo() throws Exception {
+        Seat seat = caughtUp(keys.getFirst(), Standing.State.SERVING, 1000);
+        SeatKey peer = keys.getLast();
+
+        seat.learn(all.with(List.of(all.runs().getLast().next(peer.seed(), 2000))));
+
+        assertThat(seat.readyToServe()).isEmpty();
+        assertThat(seat.awaits(peer.address())).isTrue();
+    }
+
     /** An old folder replaces it as seized, and then replaces that successor before any host has heard. */
     @Test
     void aSeizedHolderIsNotTakenForOverlooked() throws Exception {
@@ -104,6 +116,12 @@ class SeatTest {
     }
 
     private Seat serving(SeatKey key, Standing.State donors, long now) throws IOException {
+        Seat seat = caughtUp(key, donors, now);
+        assertThat(seat.serve(seat.readyToServe().orElseThrow())).isTrue();
+        return seat;
+    }
+
+    private Seat caughtUp(SeatKey key, Standing.State donors, long now) throws IOException {
         var seat = new Seat(key, new ViewFile(folder.resolve("view"), key.view()), () -> {});
         seat.start(now, Trust.EMPTY);
         Run run = seat.run().orElseThrow();
@@ -113,7 +131,6 @@ class SeatTest {
                     seat.onCopied(run, seat.round(), donor, standing(seat, donors), Set.of(), now);
             }
         }
-        seat.serve(seat.readyToServe().orElseThrow().run());
         return seat;
     }
 
