@@ -24,9 +24,9 @@ By reading, unless a row says that it was seen. None has been followed up.
 | the fault search | Seen at ca6302b1: `sim --explore --seed 2858 --redrawn 1` misses promise 4, and `--seed 2995 --redrawn 1` times out 10 of 12 messages with no fault |
 | hosted mail | Seen once: `unbroken_since` moved by 25 ms across a restart, with no new break |
 | | A mailbox with an `-emptied` file may not open at hosts that refuse its tombstones. Tens of thousands of unread keyed messages could use up the room for pins. A reader at an old router still binds the drop to its token |
-| seats | An old folder's replacement of a seat whose `add-host` is pending does not drain its true holder. Seen: after `add-host` with no `publish`, `--accept-loss` opens without that host |
-| hosts | A full host's copier skips roster entries past a refusal. Seen: with two hosts full, `desk delete` took 81 s |
-| sources | With `--testnet` and no cards, the page may skip its waits and then join by an invitation's public routers |
+| seats | An old folder's replacement of a seat whose `add-host` is pending does not drain its true holder. On a second reading that is so, since a seating for a vacant seat looks like one after a seizure. But the successor copies from both other seats, and the holder is told to keep its disk. Seen: after `add-host` with no `publish`, `--accept-loss` opens without that host, [which now loses nothing](../bugs/accept-loss-forgets-the-third-host.md) |
+| hosts | A full host's copier skipped roster entries past a refusal: [fixed](../bugs/full-host-misses-a-removal.md). Seen: with two hosts full, `desk delete` took 81 s. In virtual time it takes 20 s, and its answer is true |
+| sources | With `--testnet` and no cards, the page may skip its waits and then join by an invitation's public routers: [fixed](../bugs/testnet-page-joins-public-routers.md) |
 | files | Seen with the cleaner alone: half of a WAV, FLAC, MP3 or AVI file passes as whole. A superscript that a later style cancels still makes 105 into 10^5. A header that no page shows is asked about only if the file says that it has one page |
 | chat | The notice of a gap is dropped with a repeated or blocked post |
 

@@ -448,8 +448,9 @@ class RegressionStoriesTest {
                 3,
                 new Step.ChangeHosts(0),
                 DONE,
-                new Begin(0, new Fault.OldDisk(13)),
-                new Begin(1, new Fault.OldDisk(14)),
+                // These are hosts 2 and 3, whether or not host 1 has been switched off yet.
+                new Begin(0, new Fault.OldDisk(9)),
+                new Begin(1, new Fault.OldDisk(10)),
                 new Step.ChangeHosts(0),
                 new End(0),
                 new End(1),

@@ -170,6 +170,11 @@ public final class NewsroomPolicy implements Policy {
         return entry.kind() == Kind.FETCHED.ordinal();
     }
 
+    @Override
+    public Optional<Selection> urgent() {
+        return Optional.of(Records.select(List.of(), Kind.ROSTER_ENTRY));
+    }
+
     /** No stranger can sign these few bytes, and a release or a fetch mark is what makes room. */
     @Override
     public boolean mayUseReserve(Entry entry) {

@@ -56,10 +56,16 @@ record Deleter(HostGroup hosts) {
         var prices = new LinkedHashMap<Tombstone, Integer>();
         Today today = hosts.today();
         for (int i = 0; i < asked.size(); i++) {
-            // A host keeps no tombstone of an expired item that it does not have.
+            // A host keeps no tombstone of an expired item that it does not have. One whose write has failed may have
+            // it.
             boolean needless = today.hasExpired(asked.get(i).header().expires())
                     && receipts.answered().assurance() == Assurance.ALL;
-            Quorum done = receipts.where(i, holding -> holding.isDeleted() || (needless && holding.isAbsent()));
+            Quorum done = receipts.where(
+                    i,
+                    holding -> holding.isDeleted()
+                            || (needless
+                                    && holding.isAbsent()
+                                    && holding.refusal().isEmpty()));
             holders.put(asked.get(i), done);
             if (done.standings().size() < receipts.holdings().size())
                 prices.put(

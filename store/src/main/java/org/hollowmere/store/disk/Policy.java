@@ -133,6 +133,11 @@ public interface Policy extends Format {
         return 0;
     }
 
+    /** What a host copies even while it has no room for the records before. Anyone must be allowed to list it. */
+    default Optional<Selection> urgent() {
+        return Optional.empty();
+    }
+
     /** Whether a record may use most of the {@link #diskReserve}, as a tombstone may. */
     default boolean mayUseReserve(Entry entry) {
         return false;

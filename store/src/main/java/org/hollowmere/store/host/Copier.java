@@ -236,6 +236,7 @@ final class Copier implements AutoCloseable {
     private void requireRoom() throws IOException {
         HostChannel.Declined refusal = noRoom;
         if (refusal == null) return;
+        for (Selection urgent : host.policy.urgent().stream().toList()) copyOutOfTurn(urgent);
         soughtRoomAt = OptionalLong.of(Platform.current().nanoTime());
         if (host.seat.awaits(address)) {
             Seat.Round round = host.seat.round();
@@ -246,6 +247,26 @@ final class Copier implements AutoCloseable {
             new Upkeep(host.shelf, host.bulk).expire(today, it -> !overdue.includes(it) || gone.contains(it.id()));
         }
         throw refusal;
+    }
+
+    /** What one answer has no space for comes with the next pass. */
+    private void copyOutOfTurn(Selection selection) throws IOException {
+        for (Place at = Place.START; ; ) {
+            Response.Listing page = peer.ask(new Request.ListLog(new byte[0], selection, at), Response.Listing.class);
+            List<RecordId> ids = reads.lacking(page.lines()).stream()
+                    .map(Listed::id)
+                    .limit(Entry.MAX_BATCH)
+                    .toList();
+            if (!ids.isEmpty()) {
+                List<byte[]> given =
+                        peer.ask(new Request.Get(ids), Response.Records.class).each();
+                store(
+                        given.stream().filter(bytes -> bytes.length > 0).toList(),
+                        peer.servesIn().isPresent());
+            }
+            if (!page.more()) return;
+            at = page.next();
+        }
     }
 
     private Standing copyAnew() throws IOException {
