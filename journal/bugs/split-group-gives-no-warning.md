@@ -27,12 +27,16 @@ No run that had them as donors is like that. So they *doubt* it: their responses
 | Move the break when such a run is heard of | A goes on confirming with the host that has not heard, and those records are later again |
 | The doubter begins a new run at once, or the doubted host on one peer's word | A liar could then end an honest host's run, and keep it from catching up |
 
-It costs nothing unless a run is older than a break. A host whose clock is behind that far waits for one call from each donor. Clocks that put A' after the break bring the old behaviour back,
-as does an A' that has caught up but has yet to mark its disk when it is asked.
+**That cure at first had two gaps**, both closed with no new field.
+
+- It compared A''s start with the break, so a clock that was ahead hid it. `norDoesOneWhoseClockWasAheadWhenItStarted` made short reads at f14d457b. A host with a break now doubts every run that it hears of later, until that run answers it as catching up.
+- An A' that had caught up, but had yet to mark its disk, answered as catching up and then served. Now a change of view before it serves begins its rounds again, as in the model (`SeatTest`).
+
+**What it costs.** Nothing in a group that has had no break. In any other, a restarted host waits for one call from each donor. A liar there can end a serving host's run while the third catches up. It could before too, unless it had restarted since the break.
 
 **The first two stay open.** Each needs two seats with two machines, so that two pairs serve with no machine in common. Each pair gets exactly the packets of a healthy group whose third host is down, which must confirm.
 
 A superseded host that is a former is copied from once it is reached. An older twin is not, so what it alone has is lost with it.
 
 **A second model, reading it at 15300e78, agrees that the first two have no fix.** A pair that can hear nothing else must serve, and has nothing to warn of.
-But the cure of the third still rests on clocks, and has the two gaps named above. The table's first option needs no clock, and lost only for its new field, though the wire protocol may change. That is left to try.
+It asked that the cure of the third not rest on clocks, which has since been done.

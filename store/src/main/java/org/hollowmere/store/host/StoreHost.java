@@ -331,6 +331,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                     if (transport != null) expire();
                     wait = EXPIRY_PERIOD;
                 } catch (IOException e) {
+                    if (closed) return;
                     boolean isOfDisk = !(e instanceof Database.Damaged || e instanceof Shelf.Closed)
                             && !(shelf.isOpen() && isMigrated);
                     if (isOfDisk && !failing)
