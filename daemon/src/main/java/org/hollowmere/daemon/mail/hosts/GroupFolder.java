@@ -257,7 +257,7 @@ public final class GroupFolder {
         return replace(seat, seized, false);
     }
 
-    /** @param lost whether the holder is gone for good, so that another seat's new host may never serve without this one */
+    /** With {@code lost}, the holder is gone for good, so that another seat's new host may never serve without this one */
     public Path replace(int seat, boolean seized, boolean lost) throws Problem {
         update(known -> {
             Seating other = known.newcomerBeside(seat).orElse(null);
