@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -211,6 +212,19 @@ class MailboxesTest {
         Files.writeString(file, backup, ISO_8859_1);
 
         assertThat(Mail.texts(openNow().store())).containsExactly("meet at nine");
+    }
+
+    @Test
+    void andTheMailboxThenComesOnlineByItself() throws Exception {
+        Mail.put(file, arrival(0, "meet at nine"));
+        Path backup = Files.copy(file, file.resolveSibling("backup"));
+        damageWhileItRuns();
+
+        Files.move(backup, file, StandardCopyOption.REPLACE_EXISTING);
+
+        Run.await(
+                "the mailbox",
+                () -> daemon.loop().submit(mailboxes::names).get().contains("box"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hollowmere.daemon.mail.Mail.QUOTA;
@@ -13,9 +14,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.hollowmere.daemon.mail.box.Continuity;
 import org.hollowmere.daemon.mail.box.MailStore;
 import org.hollowmere.daemon.mail.box.OneCopyStorage;
 import org.hollowmere.daemon.mail.box.SpoolingStorage;
+import org.hollowmere.daemon.mail.box.Storage;
 import org.hollowmere.daemon.mail.box.StorageFailure;
 import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A mailbox with one copy, whose file takes as long to check as the test wants. */
 class SpoolTest {
-    private final CompletableFuture<Boolean> isChecked = new CompletableFuture<>();
+    private CompletableFuture<Boolean> isChecked = new CompletableFuture<>();
     private DataDirectory directory;
     private Path file;
 
@@ -44,7 +47,9 @@ class SpoolTest {
             List<MailStore.Verdict> tooLong = store(store, arrival("c", 0, "x".repeat(QUOTA / 8)));
             long kept = Path.of(file + "-incoming-room").toFile().length();
             isChecked.complete(true);
-            assertThat(kept).as("room for what it has taken, and no more").isBetween(1000L, 10_000L);
+            assertThat(kept - (256 << 10))
+                    .as("room for a commit and for what it has taken, and no more")
+                    .isBetween(1000L, 10_000L);
             assertThat(verdicts).containsOnly(SAFE);
             assertThat(tooLong).containsExactly(OVER_QUOTA);
             store.warmUp();
@@ -85,6 +90,64 @@ class SpoolTest {
         }
         assertThat(textsAfterARestart()).containsExactly("old", "meanwhile");
         assertThat(SpoolingStorage.spoolOf(file)).doesNotExist();
+    }
+
+    @Test
+    void aWholeSpoolIsNoBreak() throws Exception {
+        Continuity before = continuityAfter(Placement.AS_BEFORE);
+        leaveASpool();
+
+        assertThat(continuityAfter(Placement.AS_BEFORE)).isEqualTo(before);
+        assertThat(continuityAfter(Placement.AS_BEFORE)).isEqualTo(before);
+    }
+
+    @Test
+    void aSalvagedOneIs() throws Exception {
+        Path spool = leaveASpool();
+        Files.writeString(spool, Files.readString(spool, ISO_8859_1).replace("meanwhile", "meanwhale"), ISO_8859_1);
+
+        Continuity after = continuityAfter(new Placement.Salvage());
+
+        assertThat(after.restored()).isTrue();
+        assertThat(continuityAfter(Placement.AS_BEFORE)).isEqualTo(after);
+    }
+
+    @Test
+    void andSoIsALostOne() throws Exception {
+        Files.delete(leaveASpool());
+
+        Continuity after = continuityAfter(Placement.AS_BEFORE);
+
+        assertThat(after.restored()).isTrue();
+        assertThat(continuityAfter(Placement.AS_BEFORE)).isEqualTo(after);
+    }
+
+    @Test
+    void alsoIfAnotherTakesItsPlace() throws Exception {
+        Files.delete(leaveASpool());
+
+        try (MailStore store = openSlowly()) {
+            isChecked.complete(true);
+            store.warmUp();
+        }
+
+        assertThat(continuityAfter(Placement.AS_BEFORE).restored()).isTrue();
+    }
+
+    private Path leaveASpool() throws StorageFailure {
+        try (MailStore store = openSlowly()) {
+            store(store, arrival("b", 0, "meanwhile"));
+            isChecked.complete(true);
+        }
+        isChecked = new CompletableFuture<>();
+        return SpoolingStorage.spoolOf(file);
+    }
+
+    private Continuity continuityAfter(Placement opening) throws Exception {
+        var files = new MailFiles(directory, QUOTA);
+        try (Storage storage = files.openOneCopy(files.plan("box", opening))) {
+            return storage.continuity();
+        }
     }
 
     private MailStore openSlowly() throws StorageFailure {

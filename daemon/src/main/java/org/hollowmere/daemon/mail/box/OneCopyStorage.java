@@ -116,9 +116,16 @@ public final class OneCopyStorage implements Storage {
 
     public static void delete(Path file) throws IOException {
         if (Files.notExists(file)) return;
+        var witness = new Witness(file);
+        witness.giveUpFile();
         Files.deleteIfExists(RollbackJournal.of(file));
         PrivateFiles.delete(file);
-        new Witness(file).delete();
+        witness.delete();
+    }
+
+    /** Whether that file has been in use, and has not been {@linkplain #delete deleted} since. */
+    static boolean isExpected(Path file) throws StorageFailure {
+        return explaining(file, () -> new Witness(file).expectsAFile());
     }
 
     private static StorageFailure damaged(Path file, String what) {
@@ -263,6 +270,7 @@ public final class OneCopyStorage implements Storage {
     /** Moves all parcels of a spool here, whatever the quota, and then deletes it. It is closed in any case. */
     synchronized void takeIn(OneCopyStorage spool) throws StorageFailure {
         try (spool) {
+            if (spool.continuity().restored()) recordBreak();
             spool.forEachPage(
                     Section.PARCELS,
                     parcels -> spool.erase(explaining(file, () -> {
@@ -278,6 +286,14 @@ public final class OneCopyStorage implements Storage {
         }
         explaining(spool.file, () -> {
             delete(spool.file);
+            return true;
+        });
+    }
+
+    private void recordBreak() throws StorageFailure {
+        explaining(file, () -> {
+            witness.distrust();
+            commit(stamp.startingAnew(witness.count(), Platform.current().wallClock()), List.of(), List.of());
             return true;
         });
     }

@@ -25,6 +25,9 @@ public final class SpoolingStorage implements Storage {
     /** Half is for pages that are not full. */
     private static final int ROOM_PER_MAIL = 2;
 
+    /** For the journal, and for pages that split, however short the mail is. */
+    private static final int ROOM_FOR_A_COMMIT = 256 << 10;
+
     private final CompletableFuture<OneCopyStorage> opening;
     private final OneCopyStorage spool;
     private final long quotaBytes;
@@ -58,8 +61,7 @@ public final class SpoolingStorage implements Storage {
         try {
             if (!Futures.completesWithin(opening, patience)) {
                 long room = quotaBytes / QUOTA_PER_SPOOL;
-                return new SpoolingStorage(
-                        ballastOf(file), opening, OneCopyStorage.open(spoolOf(file), room, false), quotaBytes);
+                return new SpoolingStorage(ballastOf(file), opening, openSpool(file, room), quotaBytes);
             }
         } catch (IOException | StorageFailure _) {
             // Senders wait for the file then.
@@ -70,8 +72,8 @@ public final class SpoolingStorage implements Storage {
     /** Adds what an earlier run has left in a spool. If that fails, it closes the storage. */
     public static OneCopyStorage withLeftSpool(Path file, OneCopyStorage opened) throws StorageFailure {
         try {
-            if (Files.exists(spoolOf(file)))
-                takeIn(opened, OneCopyStorage.open(spoolOf(file), 0, false), ballastOf(file));
+            if (Files.exists(spoolOf(file)) || OneCopyStorage.isExpected(spoolOf(file)))
+                takeIn(opened, openSpool(file, 0), ballastOf(file));
             return opened;
         } catch (StorageFailure e) {
             opened.close();
@@ -179,11 +181,15 @@ public final class SpoolingStorage implements Storage {
             try (var out = new RandomAccessFile(ballast.toFile(), "rw")) {
                 out.setLength(ballastBytes);
                 out.seek(ballastBytes);
-                out.write(new byte[Math.toIntExact(bytes)]);
+                out.write(new byte[Math.toIntExact(Math.max(0, ROOM_FOR_A_COMMIT - ballastBytes) + bytes)]);
             }
         } catch (IOException e) {
             throw OneCopyStorage.cannotUse(ballast, Problem.describe(e)).withNothingWritten();
         }
+    }
+
+    private static OneCopyStorage openSpool(Path file, long quotaBytes) throws StorageFailure {
+        return OneCopyStorage.open(spoolOf(file), quotaBytes, OneCopyStorage.isExpected(spoolOf(file)));
     }
 
     private static Path ballastOf(Path file) {

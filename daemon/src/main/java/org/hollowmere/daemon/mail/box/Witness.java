@@ -60,17 +60,31 @@ final class Witness {
     void onCommitted(long count) {
         if (counts.isEmpty() || count <= count()) return;
         try {
-            Files.move(at(count()), at(count), StandardCopyOption.ATOMIC_MOVE);
-            counts.pollLast();
-            counts.add(count);
-            PrivateFiles.syncName(mailFile);
+            rename(count);
         } catch (IOException e) {
             LoggerFactory.getLogger("mail").debug("Cannot rename a mailbox's witness: {}", e.getMessage());
         }
     }
 
+    /** Whether its file has been written to, and has not been given up since. */
+    boolean expectsAFile() {
+        return count() > 0;
+    }
+
+    /** Before its file is deleted, so that a crash between the two deletions does not look like a loss. */
+    void giveUpFile() throws IOException {
+        while (expectsAFile()) rename(0);
+    }
+
     void delete() throws IOException {
         while (!counts.isEmpty()) Files.delete(at(counts.pollFirst()));
+    }
+
+    private void rename(long count) throws IOException {
+        Files.move(at(count()), at(count), StandardCopyOption.ATOMIC_MOVE);
+        counts.pollLast();
+        counts.add(count);
+        PrivateFiles.syncName(mailFile);
     }
 
     private String identity() throws IOException {
