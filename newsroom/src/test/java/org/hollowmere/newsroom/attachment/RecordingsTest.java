@@ -266,6 +266,22 @@ class RecordingsTest {
     }
 
     @Test
+    void tagsThatWouldBeCopiedAsSoundHoldItBack() throws IOException {
+        String stream = FFMPEG + SOUND + TAGS + "-f wav - | cat >> a; ";
+
+        assertThat(CleanFiles.clean(made(folder, stream + stream, "a")).verdict())
+                .isEqualTo(Verdict.NOT_CLEANED);
+    }
+
+    @Test
+    void aVideoWhosePictureGrowsIsNotShrunk() throws IOException {
+        String piece = FFMPEG + PICTURE + "-f mpegts - >> a; ";
+        byte[] joined = made(folder, piece + piece.replace("176x144", "704x576"), "a");
+
+        assertThat(CleanFiles.clean(joined).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
+    @Test
     void aVideoOfThreeHundredMegabytesIsCleaned() throws Exception {
         var _ = shell(
                 folder,

@@ -3,16 +3,12 @@ package org.hollowmere.newsroom.attachment.cleaning;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
 /** Finds a crop that a video's container asks its player for. ffmpeg may neither report it nor keep it. */
 final class ContainerCrop {
-    private static final int BLOCK = 1 << 16;
-
     /** QuickTime's clean aperture: its length and name, and then a width and a height, each as a fraction. */
     private static final String APERTURE = "\0\0\0(clap";
 
@@ -28,16 +24,10 @@ final class ContainerCrop {
     private ContainerCrop() {}
 
     static boolean cutsInto(Path file, int width, int height) throws IOException {
-        try (InputStream in = Files.newInputStream(file)) {
-            String block = read(in);
-            if (block.startsWith(MATROSKA))
-                return PIXEL_CROP.matcher(block.split(CLUSTER, 2)[0]).find();
-            for (String before = ""; !block.isEmpty(); block = read(in)) {
-                if (hasSmallerAperture(before + block, width, height)) return true;
-                before = block.substring(Math.max(0, block.length() - APERTURE_BYTES));
-            }
-            return false;
-        }
+        String start = LongFile.firstBlock(file);
+        if (start.startsWith(MATROSKA))
+            return PIXEL_CROP.matcher(start.split(CLUSTER, 2)[0]).find();
+        return LongFile.anyBlock(file, block -> hasSmallerAperture(block, width, height));
     }
 
     private static boolean hasSmallerAperture(String bytes, int width, int height) {
@@ -50,9 +40,5 @@ final class ContainerCrop {
                 return true;
         }
         return false;
-    }
-
-    private static String read(InputStream in) throws IOException {
-        return new String(in.readNBytes(BLOCK), ISO_8859_1);
     }
 }

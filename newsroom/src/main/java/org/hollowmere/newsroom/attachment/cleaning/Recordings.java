@@ -46,6 +46,7 @@ final class Recordings {
             Pattern.compile("(frame_crop|conf_win)_(top|left)_offset +[01]+ = [1-9]");
     private static final Pattern CUT_SHORT = Pattern.compile("partial file|File ended prematurely");
     private static final Pattern SECONDS = Pattern.compile("(?m)^(start_time|duration)=(\\d+\\.\\d+)$");
+    private static final Pattern TAGS_OF_WAV = Pattern.compile("(?s)LIST....(INFO|adtl)|(?i:id3) ....ID3|iXML....<");
     private static final Set<String> STATE_DURATION = Set.of("wav", "aiff", "flac", "mp3", "flv", "mxf");
     private static final Pattern STRUCTURE =
             Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration|alpha_mode");
@@ -165,6 +166,10 @@ final class Recordings {
         Container container = containerFor(file.ending(), kept);
         Path copy = cleaning.scratch.newName("");
         Set<Track> copied = copiedOf(kept, container, original, cleaning.scratch);
+        for (Track track : kept) {
+            if (track.isPicture() && !copied.contains(track) && grows(track, original, cleaning.scratch))
+                throw new HeldBack(Verdict.NOT_CLEANED);
+        }
         // Otherwise half of a video, such as one that is still being copied from a phone, would pass for a whole one.
         if (Truncation.isCutShort(original, file.ending())
                 || CUT_SHORT
@@ -176,11 +181,29 @@ final class Recordings {
         if (!probe(copy, cleaning.scratch, (_, _) -> {}).stream().allMatch(Track::hasPlainHeader)) {
             throw new HeldBack(Verdict.NOT_CLEANED);
         }
+        // If a WAV file does not say where its sound ends, all that follows is taken for sound.
+        if (container == Container.WAV && LongFile.anyBlock(copy, TAGS_OF_WAV.asPredicate()))
+            throw new HeldBack(Verdict.NOT_CLEANED);
         Files.delete(original);
         InputStream content = Files.newInputStream(copy);
         long length = Files.size(copy);
         Files.delete(copy);
         return new Copy(container.name().toLowerCase(Locale.ROOT), length, content, null);
+    }
+
+    /** An encoder would shrink all of it to the size of its first picture. */
+    private static boolean grows(Track track, Path file, Scratch scratch) throws IOException {
+        var command = new ArrayList<>(List.of("ffprobe", "-skip_frame", "nokey"));
+        command.addAll(List.of("-select_streams", "" + track.index, "-show_entries", "frame=width,height"));
+        command.addAll(ONLY_THIS_FILE);
+        command.add(file.toString());
+        var first = new HashMap<String, Integer>();
+        for (MatchResult side :
+                FRAME_SIZE.matcher(scratch.run(command)).results().toList()) {
+            int pixels = Integer.parseInt(side.group(2));
+            if (pixels > first.computeIfAbsent(side.group(1), _ -> pixels)) return true;
+        }
+        return false;
     }
 
     private static boolean endsEarly(Path copy, Path original, Scratch scratch) throws IOException {
