@@ -20,7 +20,7 @@ final class Lateness {
     private static final int UNEVEN_FROM_MILLIS = 1_000;
     private static final long ROUND_MILLIS = 500;
     private static final long FADES_IN_MILLIS = 8_000;
-    private static final long RECENT_MILLIS = 60_000;
+    static final long RECENT_MILLIS = 60_000;
     private static final int MIN_VOTES = 3;
     private static final int MAX_VOTES = 64;
 

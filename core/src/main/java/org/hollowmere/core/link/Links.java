@@ -286,6 +286,11 @@ public final class Links {
         return context.lateness().wasUneven();
     }
 
+    /** Whether two neighbours have been so late in the last minute that messages would time out, and not just be slow. */
+    public boolean wasLatenessSevere() {
+        return context.slow().wasSevere();
+    }
+
     /**
      * By how much a live router's answer may be late, to judge by the slowest neighbours: up to 4 s, or 0 if they are in
      * time. Whoever would take silence for death must wait several times that much longer.

@@ -14,6 +14,9 @@ final class SlowNeighbours {
     /** Whatever neighbours do, a build is answered within 20 s. */
     private static final int MAX_MILLIS = 4_000;
 
+    /** A first message's lookup and delivery cross 22 links. If most of them are this late, it cannot be in time. */
+    private static final int SEVERE_FROM_MILLIS = 3_000;
+
     private static final long REMEMBER_MILLIS = 20_000;
     private static final long RECOUNT_MILLIS = 250;
     private static final int MAX_REMEMBERED = 64;
@@ -30,6 +33,7 @@ final class SlowNeighbours {
     private final ExpiringMap<Endpoint, Delay> delays;
     private long countedAt = Long.MIN_VALUE;
     private int commonMillis;
+    private long severeAt = Long.MIN_VALUE;
 
     SlowNeighbours(Timers timers, Internet internet) {
         this.timers = timers;
@@ -76,7 +80,13 @@ final class SlowNeighbours {
             first = Math.max(first, peak);
         }
         commonMillis = ifLate(second);
+        if (commonMillis >= SEVERE_FROM_MILLIS) severeAt = now;
         return commonMillis;
+    }
+
+    /** Whether that has lately been enough to make messages time out. */
+    boolean wasSevere() {
+        return timers.now() < severeAt + Lateness.RECENT_MILLIS;
     }
 
     private static int ifLate(long millis) {

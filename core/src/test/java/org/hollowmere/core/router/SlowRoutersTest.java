@@ -9,7 +9,9 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.path.GuardSet;
 import org.hollowmere.core.tunnel.path.SavedGuards;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Some routers fall seconds behind, as the busiest do on shared cores, and nobody dies. */
 class SlowRoutersTest {
@@ -56,6 +58,33 @@ class SlowRoutersTest {
         network.uplinkDelays.clear();
         network.run(40_000);
         assertThat(peer.received).hasSize(2);
+    }
+
+    @Test
+    void relaysThatAreSlowButDeliverInTimeHoldNoMessageBack() throws Refused {
+        assertAllGoAtOnceAndArrive(1_300);
+    }
+
+    @Test
+    @Tag("slow")
+    @ExpectedToFail("journal/bugs/sudden-delay-times-out-messages.md")
+    void norDoesALargerStepInTheirDelayFailAny() throws Refused {
+        for (int millis = 1_800; millis <= 2_600; millis += 25)
+            new SlowRoutersTest().assertAllGoAtOnceAndArrive(millis);
+    }
+
+    private void assertAllGoAtOnceAndArrive(int delayMillis) throws Refused {
+        App sender = network.relays.getLast().host();
+        App peer = network.relays.get(14).host();
+        for (Machine router : all().subList(0, 16)) network.uplinkDelays.put(router.endpoint, delayMillis);
+
+        for (int message = 0; message < 10; message++, network.run(6_000)) {
+            var stream = sender.connect(peer);
+            assertThat(stream.hasRoomFor(1)).isTrue();
+            sender.sendWhenThereIsRoom(stream, new byte[1]);
+        }
+        network.run(40_000);
+        assertThat(peer.received).hasSize(10);
     }
 
     @Test

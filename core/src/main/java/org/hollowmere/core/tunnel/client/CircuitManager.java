@@ -56,8 +56,8 @@ public final class CircuitManager {
     /** One for each link of a tunnel, and one more, so that an owner waits longer than its hops do. */
     private static final int LATE_ROUND_TRIPS = 4;
 
-    /** A first message's lookup and delivery cross 22 links. */
-    private static final long OVERLOADED_FROM_MILLIS = 1_000;
+    /** Far below a severe delay, or the queues would be back before the messages that had waited were through. */
+    private static final long OVERLOAD_ENDS_BELOW_MILLIS = 1_000;
 
     private final Environment env;
     private final Internet internet;
@@ -249,7 +249,8 @@ public final class CircuitManager {
 
     /** Whether routers are too far behind to carry more. A slow line of our own is no overload: a round trip crosses it only twice. */
     boolean areRoutersOverloaded() {
-        return links.latenessMillis() >= OVERLOADED_FROM_MILLIS
+        return links.latenessMillis() >= OVERLOAD_ENDS_BELOW_MILLIS
+                && links.wasLatenessSevere()
                 && (budget.isThisRouterShort() || links.isLatenessUneven());
     }
 
