@@ -28,6 +28,7 @@ At 42c14851 all 60 draws passed, and so did 90 more. The miss was not traced, so
 | 152101322 | never | Not too few relays, but wrong clocks. Three routers are set back by 40 s and two forward by an hour, among ten relays. Five routers then lack the time to the end, two of the restarted ones among them |
 
 In the second, relays refuse as promise 5 demands, and a tunnel needs three of the four. Trying the other guard sooner might save some seconds, and was not tried.
+Since [a neighbour's quota among so few relays was doubled](few-relays-refuse-with-room-to-spare.md), it takes 27.9 s. Just before that it took 43.9 s, so other draws may still miss.
 
 The third has no safe cure. Where no majority agrees on the time, a router that picked one could hand over late messages and accept old leases, against promises 1 and 3. `RestartAmongWrongClocksTest` shows it, and that two wrong clocks of ten do no harm.
 

@@ -32,6 +32,7 @@ Whoever controls its line would then need two other relays and not three to hold
 
 A router behind NAT has three relays, and does send. Its messages to such a destination fail with `timeout`. The fault search takes that for a collapse if it lasts over a minute, as in the second redrawn plan of seed 92320108.
 Since a route exists that keeps promise 2, that plan is not counted apart, and the seed fails.
+So does the first redrawn plan of seed 2995. From 506 s its relays are routers 6, 7 and 11, which hold the busiest destinations. Others start later with no NAT, but with empty bootstrap lists, since all floodfills had died.
 
 **Attacked.** A second reader does not agree that there is no fix. The first argument gave up three hops for sources too. But only a relay is short of a third, and a relay that has a destination has said with `--public-location` that it does not hide.
 A rule for those alone cannot be forced on a source, a desk or a hidden host. It takes more than a shorter tunnel:

@@ -19,9 +19,9 @@ By reading, unless a row says that it was seen. None has been followed up.
 
 | area | lead |
 | --- | --- |
-| overload | **Seen, and probably caused by `OverloadBreaker`:** with 7 of 12 idle relays 1.3 s slower, senders waited up to 22 s to be accepted, against 3 s at bac96f4a. In one run of three, 2 of 40 were refused. One probe reached a restarted server only after 42.7 s. To try: a first trial after 4 s, and "prompt" by the tunnels' round trip |
+| overload | **Seen, and probably caused by `OverloadBreaker`:** with 7 of 12 idle relays 1.3 s slower, senders waited up to 22 s to be accepted, against 3 s at bac96f4a. In one run of three, 2 of 40 were refused. One probe reached a restarted server only after 42.7 s. [Since fixed](../bugs/slow-relays-trip-the-breaker.md) |
 | | Seen once: senders that also write to offline addresses reached a restarted server in 15 to 27 s, against 9 to 12 s |
-| the fault search | Seen at ca6302b1: `sim --explore --seed 2858 --redrawn 1` misses promise 4, and `--seed 2995 --redrawn 1` times out 10 of 12 messages with no fault |
+| the fault search | Seen at ca6302b1: `sim --explore --seed 2858 --redrawn 1` misses promise 4, and `--seed 2995 --redrawn 1` times out 10 of 12 messages with no fault. The first is [since fixed](../bugs/few-relays-refuse-with-room-to-spare.md), and the second is [a known bug](../bugs/three-relays.md) |
 | hosted mail | Seen once: `unbroken_since` moved by 25 ms across a restart, with no new break |
 | | A mailbox with an `-emptied` file may not open at hosts that refuse its tombstones. Tens of thousands of unread keyed messages could use up the room for pins. A reader at an old router still binds the drop to its token |
 | seats | An old folder's replacement of a seat whose `add-host` is pending does not drain its true holder. On a second reading that is so, since a seating for a vacant seat looks like one after a seizure. But the successor copies from both other seats, and the holder is told to keep its disk. Seen: after `add-host` with no `publish`, `--accept-loss` opens without that host, [which now loses nothing](../bugs/accept-loss-forgets-the-third-host.md) |

@@ -112,11 +112,11 @@ final class ReservationPool {
 
     /**
      * A hop's tunnels come from the subnets that have the role before its own. In a small network those are too few to
-     * fill it at the usual share, so each may have its part of the whole.
+     * fill it at the usual share, so each may have its part of the whole, up to half.
      */
     private double neighbourShare() {
         int subnetsInRole = relaySubnets.getAsInt() / Onion.HOPS;
-        return Math.max(RateClass.NEIGHBOUR_SHARE, subnetsInRole < 2 ? 0 : 1.0 / subnetsInRole);
+        return Math.max(RateClass.NEIGHBOUR_SHARE, subnetsInRole == 0 ? 0 : 1.0 / Math.max(2, subnetsInRole));
     }
 
     private double reservableKbit() {

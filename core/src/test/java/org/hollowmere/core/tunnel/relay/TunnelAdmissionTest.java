@@ -17,7 +17,7 @@ class TunnelAdmissionTest {
             new TunnelAdmission(new Timers(0), () -> 100_000, () -> 100, () -> false, MEMORY);
 
     @ParameterizedTest
-    @CsvSource({"0, 128", "6, 256", "9, 170", "12, 128", "100, 128"})
+    @CsvSource({"0, 128", "3, 256", "5, 256", "6, 256", "9, 170", "12, 128", "100, 128"})
     void theFewSubnetsThatCanPrecedeAHopInASmallNetworkMayFillIt(int subnets, int tunnelsOfOne) {
         var small = new TunnelAdmission(new Timers(0), () -> 100_000, () -> subnets, () -> false, MEMORY);
         int admitted = 0;
