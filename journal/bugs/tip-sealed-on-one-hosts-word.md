@@ -37,3 +37,6 @@ That host looks the same with its own disk as with an old one, so that story and
 An invitation that is made after the removal does prevent it, since no older roster is believed. The [warning](power-cut-counts-as-a-break.md) now says what such a host could do.
 
 **Another model, reading it at 15300e78, agrees that refusing is the only cure.** It does work, so this stays open for as long as `--send-unchecked` can send on one host's word.
+
+**Refusing was weighed again at f14d457b, and not built.** It would break `bac96f4a`'s documented `--send-unchecked` and its story of T20, and a source in a hurry would lose more than they gain. It would not restore T33 either,
+since two restarted hosts with old disks also take a provisional tip. A lone host could show a peer's recent signature on its roster, but it has one only in the first minutes of an outage. After those, that is refusing again.

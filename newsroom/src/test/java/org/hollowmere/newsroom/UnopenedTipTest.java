@@ -121,6 +121,19 @@ class UnopenedTipTest {
                 .containsExactly(source.thread().id());
     }
 
+    @Test
+    void aRecoveryNamesATipWhoseFileOnlyTheFormerDeskHas() throws Exception {
+        JournalistStore ben = newsroom.hire("Ben");
+        newsroom.confirm(newsroom.newSource(), "both have this file", FILE);
+        newsroom.sync(ben);
+        newsroom.confirm(source, "tip", FILE);
+        newsroom.connect(ben).sync();
+        newsroom.sync(ada);
+
+        assertThat(ben.inbox().lackingTipsOf(ada.inbox()))
+                .containsExactly(source.thread().id());
+    }
+
     private JournalistStore takeOver() throws Exception {
         newsroom.admin.removeJournalist("Ada");
         JournalistStore ben = newsroom.hire("Ben");

@@ -562,6 +562,19 @@ class RegressionStoriesTest {
     }
 
     @Test
+    void publishingSaysThatTwoEmptyDisksHaveClosedTheNewsroomThoughTheThirdServes() throws Exception {
+        Log log = play(
+                3,
+                new Begin(0, new Fault.EmptyDisk(1)),
+                new Begin(0, new Fault.EmptyDisk(2)),
+                new End(0),
+                new Wait(180_000),
+                new Step.Publish(false),
+                DONE);
+        assertThat(told(log, "admin").get(1)).contains("The roster was published", "--accept-loss");
+    }
+
+    @Test
     void twoHostsThatOpenedWithoutTheThirdRememberThatWhenTheyRestart() throws Exception {
         for (int millis = 250; millis <= 3_000; millis += 250) {
             Log log = play(

@@ -32,6 +32,17 @@ record HostReport(RosterFile file, View view, Quorum holders) {
                         .formatted(holder)));
     }
 
+    /** One host that still serves lets a roster through, though nothing can be confirmed until a person acts. */
+    Optional<Problem> closure() {
+        long empty = holders.standings().values().stream()
+                .filter(it -> it.state() == Standing.State.EMPTY)
+                .count();
+        if (empty < 2) return Optional.empty();
+        return Optional.of(new Problem(
+                "The roster was published, but the newsroom is closed. Too few hosts have caught up, and two cannot, since their disks are empty.",
+                "Bring an old disk back if you can. If both are gone for good, publish with --accept-loss."));
+    }
+
     List<String> notes() {
         var notes = new ArrayList<String>();
         for (Seating host : seats().planned().seatings()) {

@@ -163,7 +163,8 @@ public final class RosterPublication implements AutoCloseable {
         notes.addAll(hosts.notes());
         notes.addAll(save(path, file, updated));
         // All are told at once: the file has the hosts' roster by now, so the next run would not notice them.
-        List<Problem> failures = Stream.of(hosts.failedSeating(), union.failedRemoval(), union.failedRenewal())
+        List<Problem> failures = Stream.of(
+                        hosts.failedSeating(), union.failedRemoval(), union.failedRenewal(), hosts.closure())
                 .flatMap(Optional::stream)
                 .toList();
         if (failures.isEmpty()) return new Result(updated, took.standings().keySet(), notes);

@@ -307,7 +307,7 @@ public final class Inbox {
         return unchanged;
     }
 
-    /** The threads of which the {@code other} has a reply that this one lacks. */
+    /** The threads of which the {@code other} has a reply that this one lacks, or more of its files. */
     public List<ThreadId> lackingRepliesOf(Inbox other) {
         return threadsLacking(other, Entry::reply);
     }
@@ -327,7 +327,8 @@ public final class Inbox {
         List<Entry> theirs = other.entries();
         synchronized (this) {
             return theirs.stream()
-                    .filter(entry -> index.get(entry.id()).isEmpty())
+                    .filter(entry -> index.get(entry.id()).isEmpty()
+                            || (entry.files() != null && bytesFetched(entry) < other.bytesFetched(entry)))
                     .filter(counts)
                     .map(Entry::thread)
                     .distinct()
