@@ -1,7 +1,5 @@
 package org.hollowmere.store.client;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -90,7 +88,6 @@ final class Broadcast<T> {
         while (true) {
             attempts.forEach(this::collect);
             List<Address> hosts = group.hosts();
-            for (Address host : hosts) attempts.computeIfAbsent(host, _ -> new Attempt<>());
             Result<T> result = result(hosts);
             List<Address> open =
                     hosts.stream().filter(host -> !hasHadLastWord(host)).toList();
@@ -222,7 +219,8 @@ final class Broadcast<T> {
         return new Result<>(new Quorum(standings, failures), values);
     }
 
+    /** The view may gain a host at any time. */
     private Attempt<T> attempt(Address host) {
-        return requireNonNull(attempts.get(host));
+        return attempts.computeIfAbsent(host, _ -> new Attempt<>());
     }
 }
