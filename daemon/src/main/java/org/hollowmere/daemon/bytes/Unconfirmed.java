@@ -15,7 +15,8 @@ final class Unconfirmed {
         this.allowance = allowance;
     }
 
-    static Unconfirmed ofDestination() {
+    /** For streams that share a line: a destination's, or those to one peer. */
+    static Unconfirmed ofLine() {
         return new Unconfirmed(256 << 10);
     }
 
@@ -37,7 +38,7 @@ final class Unconfirmed {
         confirmed.add(count, now);
     }
 
-    void forget(int count) {
-        bytes -= count;
+    void forget(Unconfirmed part) {
+        bytes -= part.bytes;
     }
 }

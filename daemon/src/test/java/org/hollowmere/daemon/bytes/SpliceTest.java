@@ -98,6 +98,30 @@ class SpliceTest {
         for (TcpApp client : clients) assertThat(client.readBytes(60_000)).containsOnly(0);
     }
 
+    @Test
+    void norDoAFastVisitorsReceiptsMakeRoomForAnothersDownloads() throws IOException, Refused {
+        ByteDestination other = bench.byteDestinations.throwaway();
+        var services = new ArrayList<TcpApp>();
+        for (int i = 0; i < 20; i++) {
+            other.connect(site, new Ports(7, 80)).call();
+            services.add(server.accept());
+        }
+        TcpApp fast = bench.connect(port);
+        TcpApp fastService = server.accept();
+        for (int i = 0; i < 40; i++) {
+            fastService.write(new byte[60_000]);
+            assertThat(fast.readBytes(60_000)).hasSize(60_000);
+        }
+        reactor.runFor(2 * ONE_WAY_MILLIS);
+        bench.network.messages.clear();
+
+        for (TcpApp service : services) service.write(new byte[60_000]);
+        reactor.runFor(ONE_WAY_MILLIS);
+
+        assertThat(bench.network.messages.stream().mapToInt(it -> it.length).sum())
+                .isBetween(1, 400_000);
+    }
+
     /** It was closed, and the kernel then gave up on the rest of the answer after five minutes. */
     @Test
     void aSocketStaysOpenUntilItsPausedReaderHasTakenTheEnd() throws Exception {
