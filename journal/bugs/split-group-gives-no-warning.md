@@ -32,7 +32,10 @@ No run that had them as donors is like that. So they *doubt* it: their responses
 - It compared A''s start with the break, so a clock that was ahead hid it. `norDoesOneWhoseClockWasAheadWhenItStarted` made short reads at f14d457b. A host with a break now doubts every run that it hears of later, until that run answers it as catching up.
 - An A' that had caught up, but had yet to mark its disk, answered as catching up and then served. Now a change of view before it serves begins its rounds again, as in the model (`SeatTest`).
 
-**What it costs.** Nothing in a group that has had no break. In any other, a restarted host waits for one call from each donor. A liar there can end a serving host's run while the third catches up. It could before too, unless it had restarted since the break.
+With the first change, `-DGOSSIP -DSPARES=1` holds in 23,257,554 states, with hash compaction. With both, 1,500 seeds of the store's search from 6400000 show nothing.
+
+**What it costs.** Nothing in a group that has had no break. In any other, a restarted host waits for one call from each donor. On real processes, on shared cores, six restarts took 5 to 9.5 s, against 4 to 4.5 s before the break.
+A liar there can end a serving host's run while the third catches up. It could before too, unless it had restarted since the break.
 
 **The first two stay open.** Each needs two seats with two machines, so that two pairs serve with no machine in common. Each pair gets exactly the packets of a healthy group whose third host is down, which must confirm.
 

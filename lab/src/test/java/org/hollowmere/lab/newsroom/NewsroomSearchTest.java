@@ -67,6 +67,11 @@ class NewsroomSearchTest {
     }
 
     @Test
+    void aHostThatHidesAHiringDoesNotMakeAnAuthorSeemToHaveLeft() throws Exception {
+        assertThat(StoryRun.run(RandomStory.draw(6_400_209)).findings()).isEmpty();
+    }
+
+    @Test
     void aSeedGivesTheSameHistoryEveryTime() throws Exception {
         for (int i = 1; i <= 5; i++) {
             Story story = RandomStory.draw(Seeds.of(i));

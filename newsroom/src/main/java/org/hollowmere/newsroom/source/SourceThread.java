@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.source;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -181,6 +183,7 @@ public record SourceThread(
     private static final class Reader implements MailFetch.Reader {
         private final Roster roster;
         private final boolean knowsAuthors;
+        private final boolean omitsHirings;
         private final SourceKeys keys;
         private final ThreadKeys thread;
 
@@ -201,6 +204,7 @@ public record SourceThread(
         Reader(DirectoryView view, SourceKeys keys, Today today) {
             roster = view.directory().roster();
             knowsAuthors = view.isConclusive();
+            omitsHirings = view.omitsHirings();
             this.keys = keys;
             this.today = today;
             thread = keys.thread();
@@ -259,11 +263,12 @@ public record SourceThread(
                     || !letter.thread().id().equals(thread.id())) return;
             Optional<Journalist> journalist = roster.authorOf(letter);
             if (journalist.isEmpty()) {
-                unverified = true;
+                if (omitsHirings && !roster.isDismissed(requireNonNull(letter.journalist()))) withheld = true;
+                else unverified = true;
                 return;
             }
-            withheld = !knowsAuthors;
-            if (withheld) unshownReplies.add(new Numbered(letter.day(), letter.number(), false));
+            withheld |= !knowsAuthors;
+            if (!knowsAuthors) unshownReplies.add(new Numbered(letter.day(), letter.number(), false));
             else replies.add(new Reply(id, journalist.get().name(), letter, opened.tombstone(), false));
             nextNumber = Math.max(nextNumber, letter.answers());
         }
