@@ -19,6 +19,7 @@ import org.hollowmere.core.stream.StreamListener;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
 import org.hollowmere.core.stream.memory.SendBudget;
 import org.hollowmere.core.stream.memory.StreamMemory;
+import org.hollowmere.core.stream.receive.ReaderProgress;
 import org.hollowmere.core.stream.schedule.Admission;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
@@ -60,7 +61,8 @@ public final class Streams implements Tunnels.Listener {
                 new StreamTable(streamEnv, memory),
                 new Admission(timers, scheduler),
                 sending,
-                new ReceiveBudget(memory));
+                new ReceiveBudget(memory),
+                new ReaderProgress());
         this.review = timers.timer(this::reviewRoutes);
     }
 

@@ -12,6 +12,7 @@ final class IncomingMessage {
 
     final long firstSeen;
     final int size;
+    long handedOverAt;
     private byte[][] fragments;
     private int missingBytes;
     private boolean reserved;
@@ -85,7 +86,8 @@ final class IncomingMessage {
         return MessageFrame.read(whole.toBytes());
     }
 
-    void onHandedOver() {
+    void onHandedOver(long now) {
+        handedOverAt = now;
         fragments = HANDED_OVER;
     }
 }
