@@ -19,4 +19,16 @@
 
 The last was not kept. That delay comes out of a batch's 45 s, and by reading a third stream would wait 20 s and fail again.
 
-**To try.** The receiver could say in its ACK that the application is still acknowledging earlier messages of other streams. A reader that is always late looks the same, so a new stream to a busy one that is 30 s late would get 232 messages through in its first minute. Sends that work today would be refused.
+**Also tried: the receiver says that its application is busy with other streams.** The commit is "Tell a sender when its messages wait behind other streams'". A `delay` of 65,535 carried that, which older routers ignore.
+It was sent only while the application acknowledged in order, without pause, and over twice as late as at its best, so readers that are always late or wait for batches were not held up.
+The sender then kept its window, and counted the whole of each wait as a queue.
+
+| a reader of 50 a second | result |
+| --- | --- |
+| virtual time: 2, 3 or 8 streams, 0 to 20 s apart | none failed. Without it, 64 to 92 in 100 do |
+| real processes: two senders, 20 s apart, one run | none of 4,724 failed, but **the second sender got 65 through**, and the first 4,659 |
+| virtual time: senders that only never give way, and still subtract their shortest wait | two streams failed none. Of three, up to 9 in 100 failed, and of eight up to 15 |
+
+It was taken back. The first stream keeps the queue at 25 s, so a later one stays at 32 messages in that time. By reasoning, its burst of over a hundred would be refused, where today one of several hundred arrives.
+
+**To try.** That signal, with windows that converge to equal shares: each stream would add a fixed number of messages in every round, as in FAST TCP, and aim at a shorter queue.

@@ -2,7 +2,6 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,36 +59,6 @@ class LateReaderTest {
 
         assertThat(world.ledger.delivered()).isEqualTo(messages);
         assertThat(longestHeldMillis).isLessThan(10_000);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, 30000, 0", "1, 25000, 5000", "1000, 0, 0"})
-    void norDoesANewStreamWhileItIsBusyWithAnother(int batch, int lateMillis, int jitterMillis) {
-        bob.ackMillis = -1;
-        var counts = new HashMap<Stream, Long>();
-        bob.app().onMessage = stream -> {
-            long count = counts.merge(stream, 1L, Long::sum);
-            boolean isOld = stream.equals(bob.app().accepted.getFirst());
-            if (!isOld && count % batch != 0) return;
-            int late = isOld && count == 1 ? 0 : lateMillis + (int) (count * 997 % (jitterMillis + 1));
-            world.after(late, () -> bob.turn(() -> bob.app().acknowledge(stream, count - 1)));
-        };
-        Stream old = alice.app().connect(bob.address);
-        for (int millis = 0; millis < 60_000; millis += 100)
-            world.after(millis, () -> alice.turn(() -> alice.app().trySend(old, 20)));
-        world.run(40_000);
-
-        Stream stream = alice.app().connect(bob.address);
-        for (int millis = 0; millis < 10_000; millis += STEP_MILLIS, world.run(STEP_MILLIS)) {
-            alice.turn(() -> {
-                for (; accepted < 2_000 && stream.hasRoom(); accepted++)
-                    alice.app().trySend(stream, 20);
-            });
-        }
-        world.run(70_000);
-
-        assertThat(accepted).isEqualTo(2_000);
-        assertThat(world.ledger.delivered()).isEqualTo(world.ledger.letters.size());
     }
 
     private void acknowledgeAfter(int millis, int seq) {

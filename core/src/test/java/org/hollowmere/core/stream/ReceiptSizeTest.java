@@ -11,7 +11,6 @@ import org.hollowmere.core.stream.FakeNetwork.Wire;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
 import org.hollowmere.core.stream.memory.StreamMemory;
 import org.hollowmere.core.stream.receive.PendingAcks;
-import org.hollowmere.core.stream.receive.ReaderProgress;
 import org.hollowmere.core.stream.receive.ReceiveBuffer;
 import org.hollowmere.core.stream.wire.Cloves;
 import org.hollowmere.core.time.Timers;
@@ -71,8 +70,7 @@ class ReceiptSizeTest {
     @Test
     void whileAcksQueueAResendThatCrossedItsAckIsNotAnsweredAgain() {
         var budget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.BASE));
-        var acks = new PendingAcks(
-                new ReplayWindow(64), new ReceiveBuffer(budget, new ReaderProgress(), bob.address, () -> {}));
+        var acks = new PendingAcks(new ReplayWindow(64), new ReceiveBuffer(budget, bob.address, () -> {}));
         var resend = new Cloves(null, Cloves.Ask.AGAIN, List.of(), List.of(), List.of(), null);
         acks.oweBy(0);
         acks.onSent(0);

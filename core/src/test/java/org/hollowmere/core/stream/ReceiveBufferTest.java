@@ -10,7 +10,6 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
 import org.hollowmere.core.stream.memory.StreamMemory;
-import org.hollowmere.core.stream.receive.ReaderProgress;
 import org.hollowmere.core.stream.receive.ReceiveBuffer;
 import org.hollowmere.core.stream.receive.ReceiveBuffer.Fate;
 import org.hollowmere.core.stream.wire.Fragment;
@@ -30,11 +29,10 @@ class ReceiveBufferTest {
         var buffers = new ArrayList<ReceiveBuffer>();
         for (int i = 0; i < 12; i++) {
             int number = i;
-            buffers.add(new ReceiveBuffer(
-                    receiveBudget, new ReaderProgress(), new Seed(new byte[32]).address(new SodiumCrypto()), () -> {
-                        ended.add(number);
-                        buffers.get(number).clear(0);
-                    }));
+            buffers.add(new ReceiveBuffer(receiveBudget, new Seed(new byte[32]).address(new SodiumCrypto()), () -> {
+                ended.add(number);
+                buffers.get(number).clear(0);
+            }));
         }
         int[] sent = new int[buffers.size()];
         long now = 0;
@@ -65,7 +63,7 @@ class ReceiveBufferTest {
     }
 
     private Fate beginOnANewStream(int size) throws Malformed {
-        return new ReceiveBuffer(receiveBudget, new ReaderProgress(), new Address(new byte[32]), () -> {})
+        return new ReceiveBuffer(receiveBudget, new Address(new byte[32]), () -> {})
                 .add(new Fragment(0, size, 0, new byte[Fragment.length(size, 0)]), 0);
     }
 }

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application that reads steadily, but more slowly than its peer writes. */
 @Tag("slow")
@@ -32,9 +32,9 @@ class SteadyReaderTest {
         assertNothingFails(80, 5_000, 8_000);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 20000", "2, 0", "2, 1000", "3, 20000", "8, 0", "8, 8000"})
-    void soAreSeveralStreamsToTheSameReader(int count, int apartMillis) {
+    @Test
+    @ExpectedToFail("journal/bugs/two-senders-fail-a-steady-reader.md")
+    void soIsASecondStreamToTheSameReader() {
         var world = new FakeNetwork(1);
         FakeDestination alice = world.destination();
         FakeDestination bob = world.destination();
@@ -47,8 +47,7 @@ class SteadyReaderTest {
         };
         var streams = new ArrayList<Stream>();
         for (int millis = 0; millis < 130_000; millis += 20, world.run(20)) {
-            while (millis < 70_000 && streams.size() < count && millis >= streams.size() * apartMillis)
-                streams.add(alice.app().connect(bob.address));
+            if (millis == 0 || millis == 20_000) streams.add(alice.app().connect(bob.address));
             if (millis == 70_000) streams.clear();
             for (Stream stream : streams)
                 alice.turn(() -> {

@@ -122,8 +122,7 @@ final class StreamConnection
                 sending.holding(peer, this),
                 context.receiveBudget().loans(),
                 accepted);
-        this.receiveBuffer =
-                new ReceiveBuffer(context.receiveBudget(), context.reader(), peer, () -> abort(Reason.PEER_FULL));
+        this.receiveBuffer = new ReceiveBuffer(context.receiveBudget(), peer, () -> abort(Reason.PEER_FULL));
         this.lookups = new LookupPacer(env, context.resolver(), context.scheduler());
         this.admission = openAccount(peer, accepted);
         this.timer = env.timers().timer(this::advance);
@@ -670,7 +669,7 @@ final class StreamConnection
                     return;
                 }
                 long seq = receiveBuffer.handedOver();
-                receiveBuffer.onHandedOver(env.now());
+                receiveBuffer.onHandedOver();
                 knownToListener = true;
                 context.listener().onMessage(this, seq, frame.message(), env.now() + left);
             }

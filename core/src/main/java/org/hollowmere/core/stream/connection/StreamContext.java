@@ -5,7 +5,6 @@ import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.StreamListener;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
 import org.hollowmere.core.stream.memory.SendBudget;
-import org.hollowmere.core.stream.receive.ReaderProgress;
 import org.hollowmere.core.stream.schedule.Admission;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
@@ -20,5 +19,4 @@ record StreamContext(
         StreamTable streamTable,
         Admission admission,
         SendBudget sendBudget,
-        ReceiveBudget receiveBudget,
-        ReaderProgress reader) {}
+        ReceiveBudget receiveBudget) {}

@@ -19,7 +19,6 @@ import org.hollowmere.core.stream.StreamListener;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
 import org.hollowmere.core.stream.memory.SendBudget;
 import org.hollowmere.core.stream.memory.StreamMemory;
-import org.hollowmere.core.stream.receive.ReaderProgress;
 import org.hollowmere.core.stream.schedule.Admission;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
@@ -61,8 +60,7 @@ public final class Streams implements Tunnels.Listener {
                 new StreamTable(streamEnv, memory),
                 new Admission(timers, scheduler),
                 sending,
-                new ReceiveBudget(memory),
-                new ReaderProgress());
+                new ReceiveBudget(memory));
         this.review = timers.timer(this::reviewRoutes);
     }
 

@@ -12,7 +12,6 @@ final class IncomingMessage {
 
     final long firstSeen;
     final int size;
-    long handedOverAt;
     private byte[][] fragments;
     private int missingBytes;
     private boolean reserved;
@@ -86,8 +85,7 @@ final class IncomingMessage {
         return MessageFrame.read(whole.toBytes());
     }
 
-    void onHandedOver(long now) {
-        handedOverAt = now;
+    void onHandedOver() {
         fragments = HANDED_OVER;
     }
 }

@@ -105,7 +105,7 @@ public final class PendingAcks {
         for (int bit = 0; bit < 8 * bitmap.length; bit++) {
             if (received.has(top - 1 - bit)) bitmap[bit / 8] |= (byte) (1 << (bit % 8));
         }
-        int delay = receiveBuffer.isQueued(now) ? Ack.MAX_DELAY : (int) Math.min(now - latestAt, Ack.MAX_DELAY);
+        int delay = (int) Math.min(now - latestAt, Ack.MAX_DELAY);
         return new Ack(
                 top,
                 received.has(latest) ? latest : top,

@@ -41,7 +41,6 @@ public final class ReceiveBuffer implements Reassembly {
     }
 
     private final ReceiveBudget receiveBudget;
-    private final ReaderProgress reader;
     private final Runnable endStream;
     private final TreeMap<Long, IncomingMessage> messages = new TreeMap<>();
 
@@ -54,7 +53,6 @@ public final class ReceiveBuffer implements Reassembly {
     private long refusedAt;
     private long handedOver;
     private long receipts;
-    private long acknowledgedAt = Long.MIN_VALUE;
     private long fragmentsReceived;
     private Receipt receiptKind = Receipt.ACKNOWLEDGED;
     private int declaredBytes;
@@ -65,8 +63,7 @@ public final class ReceiveBuffer implements Reassembly {
     private @Nullable WindowTuner tuner;
 
     /** {@code endStream} must lead to {@link #clear}. */
-    public ReceiveBuffer(ReceiveBudget receiveBudget, ReaderProgress reader, Address peer, Runnable endStream) {
-        this.reader = reader;
+    public ReceiveBuffer(ReceiveBudget receiveBudget, Address peer, Runnable endStream) {
         this.receiveBudget = receiveBudget;
         this.endStream = endStream;
         this.waiting = receiveBudget.holding(peer, this);
@@ -145,10 +142,10 @@ public final class ReceiveBuffer implements Reassembly {
         return message == null || !message.isWhole() ? null : message.frame();
     }
 
-    public void onHandedOver(long now) {
+    public void onHandedOver() {
         IncomingMessage message = Objects.requireNonNull(messages.get(handedOver++));
         assert message.isWhole();
-        message.onHandedOver(now);
+        message.onHandedOver();
         if (!isStarved()) refusedSince = Timers.NEVER;
         receiveBudget.overflow().onFinished(this);
         addWaiting(message.overflowed - message.charge());
@@ -156,23 +153,12 @@ public final class ReceiveBuffer implements Reassembly {
 
     /** Records that the application has the messages up to {@code seq}. Returns whether any was newly acknowledged. */
     public boolean acknowledge(long seq, long now) {
-        long last = Math.min(seq, handedOver - 1);
-        if (last < receipts) return false;
-        reader.onAcknowledged(Objects.requireNonNull(messages.get(last)).handedOverAt, now);
-        acknowledgedAt = now;
-        for (; receipts <= last; receipts++) {
+        long before = receipts;
+        for (; receipts <= seq && receipts < handedOver; receipts++) {
             int size = releaseOldest();
             if (tuner != null) tuner.onRead(size, now);
         }
-        return true;
-    }
-
-    /** Whether the oldest message without a receipt waits behind those of other streams. */
-    boolean isQueued(long now) {
-        if (receipts == handedOver) return false;
-        long handedOverAt = messages.firstEntry().getValue().handedOverAt;
-        return now >= Math.max(acknowledgedAt, handedOverAt) + ReaderProgress.IDLE_MILLIS
-                && reader.isBusyBefore(handedOverAt, now);
+        return receipts > before;
     }
 
     /** The time by which the sender must have failed the oldest message here, and with it the stream. */

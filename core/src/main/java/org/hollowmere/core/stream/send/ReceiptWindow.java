@@ -44,13 +44,6 @@ public final class ReceiptWindow {
         mayAwaitMore = false;
     }
 
-    /** The reader is busy with other streams. So it wants no more, and even the shortest wait may have been in a queue. */
-    void onQueued() {
-        shortestWaitMillis = 0;
-        patienceEndsAt = Timers.NEVER;
-        mayAwaitMore = false;
-    }
-
     /** The peer's router has the oldest message, and no receipt for it. Silence would not do: that may be the network's. */
     void onReceiptWithheld(long now) {
         patienceEndsAt = Math.min(patienceEndsAt, now + PATIENCE_MILLIS);

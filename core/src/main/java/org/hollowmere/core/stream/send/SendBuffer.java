@@ -361,11 +361,9 @@ public final class SendBuffer {
     }
 
     /** Follows an ACK's receipts and arrivals. */
-    void afterAck(boolean queued) {
+    void afterAck() {
         Entry oldest = waiting.peek();
-        if (oldest == null || oldest.arrivedBytes != oldest.size) return;
-        if (queued) window.onQueued();
-        else window.onReceiptWithheld(env.now());
+        if (oldest != null && oldest.arrivedBytes == oldest.size) window.onReceiptWithheld(env.now());
     }
 
     /** Fails everything. Messages from {@code neverHandedOver} on, and those not all sent, certainly did not arrive. */

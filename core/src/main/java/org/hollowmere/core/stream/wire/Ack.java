@@ -49,14 +49,6 @@ public record Ack(
         out.u8(bitmap.length / WORD).bytes(bitmap);
     }
 
-    /**
-     * Whether the application is still busy with earlier messages of other streams. The longest delay stands for that, since no
-     * message waits so long for its receipt.
-     */
-    public boolean isQueued() {
-        return delayMillis == MAX_DELAY;
-    }
-
     public int size() {
         return SHORTEST - WORD + bitmap.length;
     }

@@ -27,12 +27,12 @@ class WindowTunerTest {
     @Test
     void anOfferDoesNotShowWhatOtherStreamsHaveOnLoan() throws Malformed {
         var budget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
-        var buffer = new ReceiveBuffer(budget, new ReaderProgress(), new Address(new byte[32]), () -> {});
+        var buffer = new ReceiveBuffer(budget, new Address(new byte[32]), () -> {});
         int size = 1000 * Fragment.MAX_BYTES;
         for (int seq = 0; seq < 10; seq++) {
             for (int index = 0; index < 1000; index++)
                 buffer.add(new Fragment(seq, size, index, new byte[Fragment.length(size, index)]), 0);
-            buffer.onHandedOver(0);
+            buffer.onHandedOver();
             buffer.acknowledge(seq, 0);
         }
         int alone = buffer.offerLoan(0);
