@@ -1,0 +1,86 @@
+# The last check of the promises after `bac96f4a`
+
+    Findings: K83
+
+*2027-01-09, by a model that wrote none of the fixes.* It ran 43 of [the harness's](../../verify/harness/README.md) 83 plans, each once and with a new seed. No rule or plan was changed. [Earlier checks](promise-checks.md) have their own file.
+
+**It is partial, and it is not of one commit.** Fixes landed while it ran, so it began with the plans that those touch least, and that had gone longest without a run. A row says nothing of later commits.
+
+## The plans
+
+Plans ran side by side. *Load* gives the mean share of their cores' time that was busy, and then the share of ten-second spans in which over 95% was. The hypervisor took 3% or less.
+Messages that were not confirmed failed explicitly, or lost their connection. In order, the commits are f14d457b, 9d5ed2ad, 067b5c1e and 21615c99.
+
+| plan | commit | seed | cores | load, % | what it did | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| audit `calm` | 9d5ed2ad | 109029 | 6 | 82, 17 | 24,201 of 27,456 confirmed | none |
+| audit `crowd` | f14d457b | 109020 | 4 | 76, 33 | 13,653 of 13,842 confirmed | none |
+| audit `overload_restarts` | 9d5ed2ad | 109027 | 6 | 78, 10 | 5,081 of 5,728 confirmed, slowest restart 6.3 s | none |
+| audit `overload` | f14d457b | 109019 | 4 | 80, 13 | 6,085 of 6,376 confirmed | **R45** |
+| audit `restarts` | f14d457b | 109017 | 4 | 75, 21 | 6,366 of 8,912 confirmed, slowest restart 9.1 s | none |
+| audit `starved_early` | 9d5ed2ad | 109026 | 6 | 87, 20 | 9,992 of 10,567 confirmed | **R44** |
+| audit `starved` | f14d457b | 109021 | 4 | 69, 32 | 18,299 of 19,098 confirmed | none |
+| audit `storm` | 9d5ed2ad | 109028 | 6 | 78, 5 | 10,129 of 12,897 confirmed, slowest restart 10.5 s | none |
+| audit `wiped` | f14d457b | 109018 | 4 | 78, 19 | 8,294 of 9,140 confirmed, slowest restart 10.7 s | none |
+| bridges `firewall` | f14d457b | 109016 | 4 | 76, 13 |  | none |
+| newsroom `upgrade` from bac96f4a | 067b5c1e | 109046 | 9 | 79, 18 | 1 story | none |
+| router `all-clocks` | f14d457b | 109001 | 4 | 80, 27 | 6,821 of 6,893 confirmed | none |
+| router `applications` | 9d5ed2ad | 109040 | 9 | 80, 12 | 7,299 of 7,375 confirmed | none |
+| router `bridged-restarts` | 9d5ed2ad | 109037 | 6 | 89, 47 | 4,589 of 5,026 confirmed, slowest restart 15.6 s | none |
+| router `bridges` | 9d5ed2ad | 109036 | 6 | 87, 43 | 4,735 of 4,738 confirmed | none |
+| router `calm` | f14d457b | 109023 | 4 | 79, 14 | 23,587 of 23,637 confirmed | none |
+| router `clocks` | 9d5ed2ad | 109039 | 6 | 89, 35 | 3,479 of 4,085 confirmed, slowest restart 11.9 s | none |
+| router `crowd` | f14d457b | 109010 | 4 | 80, 7 | 16,488 of 16,506 confirmed | none |
+| router `dead-bootstrap` | 9d5ed2ad | 109035 | 6 | 88, 32 | 3,333 of 3,492 confirmed, slowest restart 10.7 s | none |
+| router `defaults` | 067b5c1e | 109044 | 9 | 80, 8 | 7,240 of 8,344 confirmed, slowest restart 26.5 s | none |
+| router `floodfills` | 9d5ed2ad | 109033 | 6 | 83, 22 | 6,093 of 6,494 confirmed | none |
+| router `freeze` | 9d5ed2ad | 109041 | 9 | 79, 0 | 28,705 of 29,959 confirmed | none |
+| router `half-nat` | f14d457b | 109008 | 4 | 68, 6 | 5,074 of 6,064 confirmed, slowest restart 84.2 s | **R41** |
+| router `half` | 067b5c1e | 109042 | 9 | 77, 3 | 2,821 of 3,615 confirmed, slowest restart 26.5 s | none |
+| router `hostile` | 067b5c1e | 109043 | 9 | 78, 0 | 7,030 of 7,268 confirmed, slowest restart 4.0 s | none |
+| router `hot-key` | f14d457b | 109022 | 4 | 68, 16 | 3,132 of 3,132 confirmed | none |
+| router `isolated` | f14d457b | 109007 | 4 | 66, 7 | 4,571 of 5,289 confirmed, slowest restart 82.1 s | **R41** |
+| router `long-cut` | f14d457b | 109003 | 4 | 68, 20 | 4,774 of 6,444 confirmed | none |
+| router `long-partition` | f14d457b | 109011 | 4 | 76, 17 | 4,090 of 6,291 confirmed | none |
+| router `mtu` | f14d457b | 109005 | 4 | 64, 0 | 5,181 of 5,259 confirmed, slowest restart 7.0 s | none |
+| router `narrow` | f14d457b | 109009 | 4 | 74, 12 | 3,829 of 4,197 confirmed | none |
+| router `nat` | 9d5ed2ad | 109038 | 6 | 87, 24 | 5,255 of 6,416 confirmed, slowest restart 27.6 s | none |
+| router `partitions` | 9d5ed2ad | 109034 | 6 | 85, 28 | 4,447 of 4,838 confirmed | none |
+| router `pause-all` | 9d5ed2ad | 109032 | 6 | 81, 16 | 5,736 of 5,744 confirmed, slowest restart 13.8 s | none |
+| router `pause-vm` | 9d5ed2ad | 109030 | 6 | 79, 6 | 2,803 of 3,080 confirmed | none |
+| router `suspend-all` | f14d457b | 109006 | 4 | 66, 5 | 8,390 of 8,975 confirmed | none |
+| router `suspend` | 9d5ed2ad | 109031 | 6 | 77, 7 | 9,185 of 10,640 confirmed | none |
+| router `twin` | f14d457b | 109004 | 4 | 67, 0 | 5,326 of 5,400 confirmed | none |
+| router `unlisted` | f14d457b | 109012 | 4 | 74, 5 | 5,567 of 6,508 confirmed, slowest restart 26.3 s | none |
+| slots `kills` | f14d457b | 109024 | 4 | 82, 27 | 25,660 accepted | none |
+| slots `lines` | f14d457b | 109025 | 6 | 78, 15 | 33,847 accepted | none |
+| small `public` | f14d457b | 109015 | 4 | 73, 8 | 1,572 of 1,694 confirmed, slowest restart 11.7 s | none |
+| small `testnet` | f14d457b | 109014 | 4 | 74, 8 | 1,966 of 2,059 confirmed, slowest restart 8.6 s | none |
+
+## What broke
+
+- **R44**, in `starved_early`, is new: [two builds timed out, and a starved relay refused none](../bugs/starved-relay-answers-builds-late.md).
+- **R45**, in `overload`: [receipts fell for the first 5 s of a surge](../bugs/goodput-falls-as-a-surge-begins.md). Earlier audits saw that rule break, but no open bug had it.
+- **R41**, in `isolated` and `half-nat`, as in earlier checks: [there was no route at all](../bugs/no-route-at-all.md). Both faults of `half-nat` left two relays, and the addresses were reached within 10 s of the others' return.
+
+## Stored data and guides
+
+Scripts outside the harness did these, on real processes.
+
+| what | commit | result |
+| --- | --- | --- |
+| bac96f4a's mailbox with one copy, hosted mailbox and drop, each with 121 keyed messages, of which 30 were acknowledged. Its chats, private site, group's folder, token and exported keys. The network was upgraded by the guide, but hosts and owners were killed | f14d457b | All opened whole, and resends were confirmed and not shown. The script failed one check by its own mistake: it awaited other words than the replaced host's "Switch it off" |
+| The blocks of bac96f4a's guides to a newsroom, the chat, an application, a chat room and forum, a site (without its browser), a private site, and a site on several machines | 067b5c1e | All gave what they say. So did the application with that release's client library |
+
+## Not run
+
+- router: `two-cores`, `surge`, `storm`, `operators`, `full-disk`, `mail`, `manners`, `short`, `one-core`, `slow-hosts`, `full-hosts`
+- slots: `short`
+- drops: `chat`, `sleep`, `two`, `five`, `short`, `five-apart`, `expiry`
+- audit: `short`
+- newsroom: `calendar`, `hosts`, `hostile`, `load3`, `load2`, `roster`, `pages`, `desks`, `short`, `hostile-of-two`, `crowd`, `power`, `rounds2`, `rounds3`, `scripted2`, `scripted3`
+- siege: `siege`
+- powercut: `mailboxes`, `no-sync`
+- cost: `everyday`
+
+`./check` runs the plans `short`. [The lists of promises](../../verify/promises) mark over 30 rows that no plan checks, among them R73, R74 and T67 to T69.
