@@ -150,6 +150,9 @@ class UnseenWordsTest {
             i {vertical-align:0.4em}                 | 12</b><i><sup>500
             i {vertical-align:-3px}                  | 12</b><i><sub>500
             i {vertical-align:top;font-size:60%}     | 12</b><i><sup>500
+            i {vertical-align:top;font-size:16px}    | 12</b><i>500
+            p {font:40px serif} b {font-size:30pt} i {font-size:20px} b, i {vertical-align:top} | <b>12</b><i><sup>500
+            i {vertical-align:top;font-size:9px;display:inline-block} | 12</b> <i>500
             p {white-space:pre-line;font-family:Jan} | <p style="white-space:pre-wrap">
             *, ::before {border:0 solid #e5e7eb}     | 12</b><i>500
             b {border:none red 1pt;vertical-align:top} | 12</b><i>500

@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.attachment.cleaning;
 
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,9 +15,12 @@ final class PageLayout {
             "display:(block|inline-block|table.*|flex|grid)|float:(left|right)"
                     + "|(margin|padding|border)(-left|-right|-inline(-start|-end)?)?(-width)?:(?!.*none)([^(]* |calc\\()?[0.]*[1-9].*");
     private static final Pattern CHILDREN_APART = Pattern.compile("display:(flex|grid)");
+    private static final Pattern BOXED = Pattern.compile("display:(block|inline-block|table.*|flex|grid)");
     private static final Pattern KEEPS_LINES = Pattern.compile("white-space:(pre.*|break-spaces)");
     private static final Pattern ALIGNED = Pattern.compile("vertical-align:.*");
-    private static final Pattern SIZED = Pattern.compile("font(-size)?:(?!100%|inherit).*");
+
+    /** Letters under this share of their neighbours' size look raised at the top of the line. */
+    private static final double SMALL = 0.85;
 
     /** A pixel or two only line letters up. */
     private static final String SHIFT = "(?![0-2](\\.\\d*)?px|0?\\.[01]\\d*r?em)[0.]*[1-9].*";
@@ -39,20 +41,21 @@ final class PageLayout {
             Element holder = element.isBlock() ? element : wrapContent(element, "span");
             holder.attr("style", "white-space:pre-wrap");
         }
-        raiseAndLower(rules);
+        raiseAndLower(rules, with(BOXED, rules));
     }
 
     /** Where rules disagree, only a browser knows whether the page says 105 or 10 to the 5th. */
-    private static void raiseAndLower(List<PageRule> rules) {
-        var sized = new HashSet<Element>();
-        for (PageRule rule : having(SIZED, rules)) sized.addAll(rule.elements().orElse(List.of()));
+    private static void raiseAndLower(List<PageRule> rules, Set<Element> boxes) {
+        var sizes = new FontSizes(rules);
         var tags = new LinkedHashMap<Element, String>();
         for (PageRule rule : having(ALIGNED, rules)) {
             String alignment = rule.value("vertical-align");
-            if (rule.elements().isEmpty() && !tagFor(alignment, false).isEmpty()) throw notUnderstood(rule);
+            if (rule.elements().isEmpty() && !tagFor(alignment, 1).isEmpty()) throw notUnderstood(rule);
             for (Element element : rule.elements().orElse(List.of())) {
                 if (element.isBlock() || !element.hasText()) continue;
-                String tag = tagFor(alignment, sized.contains(element) || element.is("sup, small"));
+                double size = boxes.contains(element) ? 1 : sizes.relativeToParent(element);
+                if (alignment.endsWith("top") && Double.isNaN(size)) throw notUnderstood(rule);
+                String tag = tagFor(alignment, size);
                 if (rule.isConditional()) tags.putIfAbsent(element, ownTag(element));
                 boolean cancelsOwn = !ownTag(element).isEmpty() && !tag.equals(ownTag(element));
                 if (cancelsOwn || !tags.computeIfAbsent(element, _ -> tag).equals(tag)) throw notUnderstood(rule);
@@ -64,8 +67,8 @@ final class PageLayout {
     }
 
     /** Empty for letters that stay on the line. */
-    private static String tagFor(String alignment, boolean hasOwnSize) {
-        if (alignment.matches("super|\\+?" + SHIFT) || (hasOwnSize && alignment.endsWith("top"))) return "sup";
+    private static String tagFor(String alignment, double size) {
+        if (alignment.matches("super|\\+?" + SHIFT) || (size < SMALL && alignment.endsWith("top"))) return "sup";
         return alignment.matches("sub|-" + SHIFT) ? "sub" : "";
     }
 
