@@ -11,7 +11,7 @@
 A neighbour's quota rises from a quarter to a half as a network shrinks to six subnets, since fewer can precede a hop. Below six it fell back to a quarter, where still fewer can.
 
 **Fix.** It stays at a half down to three subnets. The two destinations are reached after 10 and 11 s. In [the plan of seed 152106326](last-search-misses-restarts.md), with four relays, the slowest restart fell from 43.9 to 27.9 s.
-Giving one neighbour the whole was no faster in the first plan, and would let it shut all others out.
+Giving one neighbour the whole was no faster in the first plan, and would let it shut all others out. The fault search then passed 160 seeds from 7400000, with 16 redrawn plans.
 
 **Cost.** In such a network, two hostile subnets can reserve all of a relay, as they can among six to eight. It took four.
 

@@ -22,6 +22,8 @@ That story in virtual time, with 160 messages on new streams between four unlist
 | 2.6 s | 137, with 82 refused | 0 | 9 | 16 | 16 |
 | 3.2 s | 30, with 23 refused | 30, with 20 refused | 1 | 1 | 4 |
 
+In the second tester's case, on real processes, none of 105 failed, and three restarts took 19 to 23 s. That is one run.
+
 **The collapse does not return.** `starved/busy-cores`, simulated on seeds 9101 to 9112, broke no promise before or after. Of 84,870 messages, 1,062 failed before and 1,070 after. The slowest restart took 36.9 and 28.8 s.
 
 **Cost.** Where routers stay starved, a few more messages time out that would have been refused. These are 30 simulated routers, on seeds 1 to 4:
