@@ -265,12 +265,12 @@ class RecordingsTest {
         assertThat(CleanFiles.clean(whole).verdict()).isEqualTo(Verdict.CLEANED);
     }
 
-    @Test
-    void tagsThatWouldBeCopiedAsSoundHoldItBack() throws IOException {
-        String stream = FFMPEG + SOUND + TAGS + "-f wav - | cat >> a; ";
+    @ParameterizedTest
+    @ValueSource(strings = {"cat first", "printf 'RIFF....WAVEbext'", "printf TAGMira; head -c 121 /dev/zero"})
+    void tagsThatWouldBeCopiedAsSoundHoldItBack(String tail) throws IOException {
+        byte[] joined = made(folder, FFMPEG + SOUND + TAGS + "-f wav - | tee first > a; (" + tail + ") >> a", "a");
 
-        assertThat(CleanFiles.clean(made(folder, stream + stream, "a")).verdict())
-                .isEqualTo(Verdict.NOT_CLEANED);
+        assertThat(CleanFiles.clean(joined).verdict()).isEqualTo(Verdict.NOT_CLEANED);
     }
 
     @Test

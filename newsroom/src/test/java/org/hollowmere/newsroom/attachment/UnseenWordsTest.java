@@ -56,6 +56,16 @@ class UnseenWordsTest {
                 named("a variable that is set", docx("<w:p><w:fldSimple w:instr=' SET who Novak'/></w:p>")),
                 named("a line below its row in Excel", sheet(LOW_ROW, "")),
                 named("a line below its row", lowRow(1)),
+                named(
+                        "a large line below its row in Excel",
+                        sheet(
+                                LOW_ROW.replace("12.8", "17").replace("\n\n", "\n"),
+                                "<fonts><font><sz val='14'/></font></fonts><cellXfs><xf/></cellXfs>")),
+                named(
+                        "a large line below its row",
+                        odt(
+                                "<style name='a'><properties row-height='6mm' use-optimal-row-height='false' font-size='14pt'/></style>"
+                                        + "<spreadsheet><table><table-row style-name='a'><table-cell style-name='a'><p>Drums</p><p>Quay</p></table-cell></table-row></table></spreadsheet>")),
                 named("a thin column", sheet("<col min='1' max='1' width='0.2'/>" + CELL, "")),
                 named(
                         "white by a rule",
@@ -97,6 +107,7 @@ class UnseenWordsTest {
                                         + "<w:fldChar w:fldCharType='separate'/><w:t>Boss</w:t><w:fldChar w:fldCharType='end'/></w:r></w:p>")),
                 named("a control's title", docx("<w:sdt><w:sdtPr><w:alias w:val='Novak'/></w:sdtPr></w:sdt>")),
                 named("lines in merged rows in Excel", sheet(LOW_ROW + "<mergeCell ref='A1:A3'/>", "")),
+                named("an empty last line", sheet(LOW_ROW.replace("Quay", ""), "")),
                 named("lines in merged rows", lowRow(3)),
                 named("a signature line", odt("<signatureline suggested-signer-name='Novak'/>")),
                 named("a signature line in Word", docx("<signatureline suggestedsigner='Novak'/>")),
@@ -153,6 +164,7 @@ class UnseenWordsTest {
             i {vertical-align:top;font-size:16px}    | 12</b><i>500
             p {font:40px serif} b {font-size:30pt} i {font-size:20px} b, i {vertical-align:top} | <b>12</b><i><sup>500
             i {vertical-align:top;font-size:9px;display:inline-block} | 12</b> <i>500
+            i {vertical-align:bottom;font-size:smaller} | 12</b><i><sub>500
             p {white-space:pre-line;font-family:Jan} | <p style="white-space:pre-wrap">
             *, ::before {border:0 solid #e5e7eb}     | 12</b><i>500
             b {border:none red 1pt;vertical-align:top} | 12</b><i>500
@@ -198,6 +210,7 @@ class UnseenWordsTest {
         "us-ascii, windows-1252, 1½",
         "iso-8859-9, windows-1254, –€5 ş",
         "gb2312, GBK, 朱镕基",
+        "big5, x-windows-950, 報告 €5",
         "shift_jis, windows-31j, ①",
         "utf-16, UTF-8, £4",
         "utf-8, UTF-16, £4"

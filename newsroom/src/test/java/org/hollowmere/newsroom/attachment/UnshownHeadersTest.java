@@ -12,6 +12,7 @@ import java.util.List;
 import org.hollowmere.newsroom.attachment.cleaning.CleanFiles;
 import org.hollowmere.newsroom.attachment.cleaning.Verdict;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -25,8 +26,8 @@ class UnshownHeadersTest {
     private static final String EVEN = "<w:evenAndOddHeaders/>";
 
     private static final String HEADER = "<header><p>Novak 1</p></header>";
-    private static final String LETTERHEAD = "<master-page name='First' next-style-name='Later'/>"
-            + "<master-page name='Later'>" + HEADER + "</master-page>";
+    private static final String LETTERHEAD = "<master-page name='First' next-style-name='Standard'/>"
+            + "<master-page name='Standard'>" + HEADER + "</master-page>";
     private static final String BOOK =
             "<master-page name='First'>" + HEADER + "<header-left/><header-first/></master-page>";
 
@@ -39,6 +40,9 @@ class UnshownHeadersTest {
                         "a section within a page",
                         word(PLAIN_SECTION + WORDS, NAMED + "<w:type w:val='continuous'/>", "")),
                 named("the style of a second page", writer(LETTERHEAD, 1)),
+                named(
+                        "behind a frame on the page",
+                        writer(LETTERHEAD, 1, "<frame anchor-type='page'><p>To</p></frame>")),
                 named("the right pages of two", writer(BOOK, 2)));
     }
 
@@ -46,6 +50,22 @@ class UnshownHeadersTest {
     @MethodSource
     void askedAbout(byte[] file) {
         assertThat(CleanFiles.clean(file).outcome()).contains("pages that it does not have (“Novak 1”)");
+    }
+
+    @Test
+    void soIsOneThatHasOnlyAPicture() throws IOException {
+        byte[] inWriter = writer(LETTERHEAD.replace("Novak 1", "<image href='Pictures/a.png'/>"), 1);
+        byte[] inWord = docx(
+                WORDS + "<w:sectPr>" + LATER + "</w:sectPr>",
+                "header1.xml",
+                xml("w:hdr", "<a:blip r:embed='a'/>"),
+                "_rels/header1.xml.rels",
+                "<Relationships><Relationship Id='a' Target='media/a.svg'/></Relationships>",
+                "media/a.svg",
+                "<svg xmlns='http://www.w3.org/2000/svg'/>");
+
+        for (byte[] file : List.of(inWriter, inWord))
+            assertThat(CleanFiles.clean(file).outcome()).contains("pages that it does not have");
     }
 
     static List<Named<byte[]>> shown() throws IOException {
@@ -74,8 +94,13 @@ class UnshownHeadersTest {
     }
 
     private static byte[] writer(String masters, int pages) throws IOException {
+        return writer(masters, pages, "");
+    }
+
+    private static byte[] writer(String masters, int pages, String frames) throws IOException {
         return odt(
-                "<style name='P1' master-page-name='First'/><body><text><p style-name='P1'>Minutes</p></text></body>",
+                "<style name='P1' master-page-name='First'/><body><text>" + frames
+                        + "<p style-name='P1'>Minutes</p></text></body>",
                 "styles.xml",
                 "<styles>" + masters + "</styles>",
                 "meta.xml",

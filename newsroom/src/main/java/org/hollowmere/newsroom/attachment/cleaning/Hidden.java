@@ -38,11 +38,16 @@ enum Hidden {
     /** A line as wide as this can strike out small print. */
     static final double MARKER_MILLIMETRES = 2;
 
-    private static final double LINE_MILLIMETRES = 3.8;
+    /** For each point of its letters' size. */
+    private static final double LINE_MILLIMETRES = 0.38;
 
-    /** Whether a cell's line, counted from 0, has no room in a row of that fixed height. Its letters are taken to be small. */
-    static boolean isCutOff(long line, double rowMillimetres) {
-        return rowMillimetres > 0 && (line + 0.5) * LINE_MILLIMETRES > rowMillimetres && line > 0;
+    private static final double USUAL_POINTS = 10;
+
+    /** Whether a cell's line, counted from 0, has no room in a row of that fixed height. The letters' size may be empty. */
+    static boolean isCutOff(long line, String points, double rowMillimetres) {
+        if (line == 0 || rowMillimetres == 0) return false;
+        double size = points.matches("\\d+(\\.\\d+)?") ? Double.parseDouble(points) : USUAL_POINTS;
+        return (line + 0.5) * size * LINE_MILLIMETRES > rowMillimetres;
     }
 
     /** Whether a shape among cells is such as people cover words with, unlike an arrow or a stamp. */

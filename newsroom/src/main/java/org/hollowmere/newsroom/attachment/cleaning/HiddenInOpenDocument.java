@@ -21,6 +21,7 @@ final class HiddenInOpenDocument implements XmlWalk {
     // What an element hands down to its content. No attribute's name has a space.
     private static final String HIDDEN_AS = "hidden as";
     private static final String LETTERS = "colour of letters";
+    private static final String POINTS = "size of letters";
     private static final String BEHIND = "colour behind";
 
     private final Cleaning cleaning;
@@ -138,9 +139,9 @@ final class HiddenInOpenDocument implements XmlWalk {
     @Override
     public void text(Tag tag, String text) {
         if (tag.isWithin("table-cell")) cellText.append(text);
-        if (Hidden.isCutOff(lineInCell, fixedHeight)
+        if (Hidden.isCutOff(lineInCell, tag.inherited(POINTS), fixedHeight)
                 && tag.isWithin("table-cell")
-                && tag.inherited("number-rows-spanned").matches("|1")) cleaning.ask(Hidden.TEXT, text);
+                && tag.inherited("number-rows-spanned").matches("|1")) cleaning.ask(Hidden.TEXT, cellText.toString());
         headers.text(tag, text);
         String hidden = tag.inherited(HIDDEN_AS);
         String behind = tag.inherited(BEHIND);
@@ -194,7 +195,9 @@ final class HiddenInOpenDocument implements XmlWalk {
             cleaning.ask(Hidden.SLIDES, "");
         if (POSITIVE_LENGTH.matcher(property(style, "clip")).find()) cleaning.ask(Hidden.CROPPED, "");
         hideIf(property(style, "cell-protect").equals("hidden-and-protected"), tag, Hidden.CELLS);
-        hideIf(TINY.matcher(property(style, "font-size")).matches(), tag, Hidden.TEXT);
+        String size = property(style, "font-size");
+        if (size.endsWith("pt")) tag.attributes().put(POINTS, size.replace("pt", ""));
+        hideIf(TINY.matcher(size).matches(), tag, Hidden.TEXT);
         if (property(style, "fill-color").equals("#000000")
                 && property(style, "fill").matches("solid|")
                 && !tag.get("width").isEmpty()

@@ -33,6 +33,8 @@ final class HiddenInOpenXml implements XmlWalk {
     /** The columns that have a value, by row. A sheet lists its merged cells only at its end. */
     private final NavigableMap<Integer, BitSet> values = new TreeMap<>();
 
+    private final Map<Integer, String> pointsByStyle = new HashMap<>();
+
     /** By the numbers of the shared strings that have any. */
     private final Map<Integer, Long> lineBreaks = new HashMap<>();
 
@@ -135,8 +137,11 @@ final class HiddenInOpenXml implements XmlWalk {
             values.computeIfAbsent(row, _ -> new BitSet()).set(column);
             String style = tag.inherited("s");
             boolean isShared = tag.name().equals("v") && tag.inherited("t").equals("s");
-            long breaks = isShared ? lineBreaks.getOrDefault(Integer.valueOf(text.strip()), 0L) : breaksIn(text);
-            if (!tag.name().equals("f") && Hidden.isCutOff(breaks, fixedHeight)) overfullCells.add(tag.inherited("r"));
+            long breaks = isShared ? lineBreaks.getOrDefault(Integer.valueOf(text.strip()), 0L) : breaksIn(tag, text);
+            if (!tag.name().equals("f")
+                    && Hidden.isCutOff(
+                            breaks, pointsByStyle.getOrDefault(Integer.valueOf("0" + style), ""), fixedHeight))
+                overfullCells.add(tag.inherited("r"));
             boolean partlyWhite = inWhiteRun || (isShared && partlyWhiteStrings.get(Integer.parseInt(text.strip())));
             askIf(partlyWhite && !filledStyles.get(Integer.parseInt("0" + style)), Hidden.TEXT, tag.inherited("r"));
             askIf(!style.isEmpty() && blankStyles.get(Integer.parseInt(style)), Hidden.TEXT, tag.inherited("r"));
@@ -144,7 +149,8 @@ final class HiddenInOpenXml implements XmlWalk {
             askIf(masks.get(Integer.parseInt("0" + style)), Hidden.TEXT, tag.inherited("r"));
         } else {
             if (inWhiteRun && tag.isWithin("si")) partlyWhiteStrings.set(strings - 1);
-            if (breaksIn(text) > 0 && tag.isWithin("si")) lineBreaks.merge(strings - 1, breaksIn(text), Long::sum);
+            if (breaksIn(tag, text) > 0 && tag.isWithin("si"))
+                lineBreaks.merge(strings - 1, breaksIn(tag, text), Long::sum);
             // The number of its slide is a field, and not a run.
             askIf(tag.isWithin("notes") && tag.isWithin("r"), Hidden.NOTES, text);
         }
@@ -158,8 +164,12 @@ final class HiddenInOpenXml implements XmlWalk {
         overfullCells.clear();
     }
 
-    private static long breaksIn(String text) {
-        return text.chars().filter(sign -> sign == '\n').count();
+    /** Empty lines at the end hide nothing, but another run may follow a run. */
+    private static long breaksIn(Tag tag, String text) {
+        return (tag.isWithin("r") ? text : text.stripTrailing())
+                .chars()
+                .filter(sign -> sign == '\n')
+                .count();
     }
 
     /** Only the first of merged cells is shown. */
@@ -202,23 +212,24 @@ final class HiddenInOpenXml implements XmlWalk {
                         .map(HiddenInOpenXml::colour)
                         .orElse("FFFFFF"))
                 .toList();
-        List<Boolean> tiny = listed(styles, "fonts").stream()
-                .map(font -> child(font, "sz")
-                        .filter(size -> attribute(size, "val").matches("[0-2](\\.\\d+)?"))
-                        .isPresent())
+        List<String> sizes = listed(styles, "fonts").stream()
+                .map(font ->
+                        child(font, "sz").map(size -> attribute(size, "val")).orElse(""))
                 .toList();
         int number = 0;
         for (Element style : listed(styles, "cellXfs")) {
             int font = Integer.parseInt("0" + attribute(style, "fontId"));
             int fill = Integer.parseInt("0" + attribute(style, "fillId"));
             String format = formats.getOrDefault(attribute(style, "numFmtId"), "General");
+            String points = font < sizes.size() ? sizes.get(font) : "";
+            pointsByStyle.put(number, points);
             masksOfText.set(number, masksText(format));
             masksOfNumbers.set(number, masksNumbers(format));
             filledStyles.set(number, fill < fills.size() && !fills.get(fill).equalsIgnoreCase("FFFFFF"));
             blankStyles.set(
                     number++,
                     format.matches("[;\" ]+")
-                            || (font < tiny.size() && tiny.get(font))
+                            || points.matches("[0-2](\\.\\d+)?")
                             || (font < letters.size()
                                     && fill < fills.size()
                                     && Colours.blend(letters.get(font), fills.get(fill))));

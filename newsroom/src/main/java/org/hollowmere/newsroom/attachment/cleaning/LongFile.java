@@ -13,7 +13,7 @@ final class LongFile {
     private static final int BLOCK = 1 << 16;
 
     /** The most that is looked for at once. */
-    private static final int OVERLAP = 32;
+    private static final int OVERLAP = 128;
 
     private LongFile() {}
 

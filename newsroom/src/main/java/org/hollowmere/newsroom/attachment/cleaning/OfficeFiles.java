@@ -148,12 +148,13 @@ final class OfficeFiles {
         OpenDocumentUses own = uses.get("");
         if (own != null) HiddenInOpenDocument.find(copy, own.pageCount(), cleaning);
         else HiddenInOpenXml.find(copy, cleaning);
-        OpenXmlShapes.find(copy, part -> relationshipsOf(part).values(), cleaning);
+        OpenXmlShapes.Relationships listed = part -> relationshipsOf(part).values();
+        OpenXmlShapes.find(copy, listed, cleaning);
         UnshownWords.find(copy, cleaning);
         boolean isWorkbook = copy.containsKey("xl/workbook.xml")
                 || new String(original.getOrDefault("mimetype", new byte[0]), UTF_8).contains("spreadsheet");
         ChartData.find(copy, isWorkbook, cleaning);
-        headers.askAboutUnshown(relationshipsOf("word/document.xml"), copy, cleaning);
+        headers.askAboutUnshown(relationshipsOf("word/document.xml"), listed, copy, cleaning);
     }
 
     private static boolean isAccountedFor(String name) {

@@ -5,11 +5,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
+import org.hollowmere.newsroom.attachment.cleaning.Pagination.Margin;
 
 /** Asks about the headers and footers of an OpenDocument text that no page shows. */
 final class OpenDocumentHeaders implements XmlWalk {
-    /** What a header or a footer hands down to its content: its key in {@link #words}. */
+    /** What a header or a footer hands down to its content: its key in {@link #margins}. */
     private static final String MARGIN = "in margin";
 
     private final BinaryOperator<String> property;
@@ -17,7 +19,7 @@ final class OpenDocumentHeaders implements XmlWalk {
     private final Map<String, String> nextMasters = new HashMap<>();
 
     /** By such as "Standard header-left". */
-    private final Map<String, String> words = new LinkedHashMap<>();
+    private final Map<String, Margin> margins = new LinkedHashMap<>();
 
     private String defaultMaster = "";
 
@@ -34,33 +36,41 @@ final class OpenDocumentHeaders implements XmlWalk {
         } else if (tag.isBelow("master-page")) {
             if (!tag.name().matches("(header|footer).*") || tag.get("display").equals("false")) return;
             tag.attributes().put(MARGIN, tag.inherited("name") + " " + tag.name());
-            words.put(tag.get(MARGIN), "");
-        } else if (tag.isWithin("text") && !tag.isWithin("master-page")) {
+            margins.put(tag.get(MARGIN), new Margin());
+        } else if (tag.name().equals("image")) {
+            marginOf(tag).ifPresent(margin -> margin.pictures().add(tag.get("href")));
+        } else if (tag.isWithin("text")
+                && !tag.isWithin("master-page")
+                && tag.inherited("anchor-type").isEmpty()) {
             layOut(tag);
         }
     }
 
     @Override
     public void text(Tag tag, String text) {
-        if (!tag.inherited(MARGIN).isEmpty()) words.merge(tag.inherited(MARGIN), text, String::concat);
-        else if (pagination.hasBegun()) pagination.addText(text);
+        marginOf(tag).ifPresent(margin -> margin.words().append(text));
+        if (pagination.hasBegun()) pagination.addText(text);
     }
 
     void askAboutUnshown(String savedCount, Cleaning cleaning) {
         if (!pagination.hasBegun()) return;
-        var shown = new HashSet<String>();
+        var shown = new HashSet<Margin>();
         String master = "";
         for (Pagination.Page<String> page : pagination.pages(savedCount)) {
             String before = master;
             master = page.index() == 0 ? page.section() : nextMasters.getOrDefault(master, master);
             boolean isFirst = page.index() == 0 || !master.equals(before);
             for (String kind : List.of(" header", " footer")) {
-                String own = words.getOrDefault(master + kind, "");
-                if (page.isEven()) own = words.getOrDefault(master + kind + "-left", own);
-                shown.add(isFirst ? words.getOrDefault(master + kind + "-first", own) : own);
+                Margin own = margins.getOrDefault(master + kind, new Margin());
+                if (page.isEven()) own = margins.getOrDefault(master + kind + "-left", own);
+                shown.add(isFirst ? margins.getOrDefault(master + kind + "-first", own) : own);
             }
         }
-        Pagination.askAboutUnshown(words.values(), shown, cleaning);
+        Pagination.askAboutUnshown(margins.values(), shown, cleaning);
+    }
+
+    private Optional<Margin> marginOf(Tag tag) {
+        return Optional.ofNullable(margins.get(tag.inherited(MARGIN)));
     }
 
     private void layOut(Tag tag) {

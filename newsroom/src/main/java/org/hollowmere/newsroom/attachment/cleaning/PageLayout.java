@@ -69,7 +69,7 @@ final class PageLayout {
     /** Empty for letters that stay on the line. */
     private static String tagFor(String alignment, double size) {
         if (alignment.matches("super|\\+?" + SHIFT) || (size < SMALL && alignment.endsWith("top"))) return "sup";
-        return alignment.matches("sub|-" + SHIFT) ? "sub" : "";
+        return alignment.matches("sub|-" + SHIFT) || (size < SMALL && alignment.endsWith("bottom")) ? "sub" : "";
     }
 
     private static String ownTag(Element element) {

@@ -18,22 +18,33 @@ import org.jsoup.nodes.Element;
 final class PageLetters {
     /** Browsers take these for the wider ones, by WHATWG's Encoding Standard. */
     private static final Map<String, String> WIDER = Map.of(
-            "US-ASCII", "windows-1252",
-            "ISO-8859-1", "windows-1252",
-            "ISO-8859-9", "windows-1254",
-            "TIS-620", "x-windows-874",
-            "x-iso-8859-11", "x-windows-874",
-            "GB2312", "GB18030",
-            "GBK", "GB18030",
-            "Shift_JIS", "windows-31j",
-            "EUC-KR", "x-windows-949");
+            "US-ASCII",
+            "windows-1252",
+            "ISO-8859-1",
+            "windows-1252",
+            "ISO-8859-9",
+            "windows-1254",
+            "TIS-620",
+            "x-windows-874",
+            "x-iso-8859-11",
+            "x-windows-874",
+            "GB2312",
+            "GB18030",
+            "GBK",
+            "GB18030",
+            "Shift_JIS",
+            "windows-31j",
+            "Big5",
+            "x-MS950-HKSCS",
+            "EUC-KR",
+            "x-windows-949");
 
     /** These draw other signs for letters, such as µ for m. */
     private static final Pattern SYMBOL_FONT =
             Pattern.compile("(?i)(^|\\d\\S* )[\"']?(symbol|wingdings|webdings|zapf ?dingbats|mt extra)\\b");
 
     /** Word writes those of its lists so. */
-    private static final Pattern BULLETS = Pattern.compile("[·§\\h]*");
+    private static final Pattern BULLETS = Pattern.compile("[·§Ø\\h]*");
 
     private PageLetters() {}
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -23,6 +24,13 @@ final class Pagination<S> {
 
     /** @param index from 0, within its section */
     record Page<S>(S section, int index, boolean isEven) {}
+
+    /** A header or a footer. Its pictures are the names of parts. */
+    record Margin(StringBuilder words, Set<String> pictures) {
+        Margin() {
+            this(new StringBuilder(), new HashSet<>());
+        }
+    }
 
     private static final class Section<S> {
         final S layout;
@@ -77,11 +85,18 @@ final class Pagination<S> {
         return pages;
     }
 
-    /** Both are the words of headers and footers. */
-    static void askAboutUnshown(Collection<String> all, Set<String> shown, Cleaning cleaning) {
-        for (String words : all) {
-            if (!shown.contains(words) && !AT_MOST_A_PAGE_NUMBER.matcher(words).matches())
-                cleaning.ask(Hidden.HEADERS, words);
+    static void askAboutUnshown(Collection<Margin> all, Set<Margin> shown, Cleaning cleaning) {
+        var shownWords = new HashSet<String>();
+        var shownPictures = new HashSet<String>();
+        for (Margin margin : shown) {
+            shownWords.add(margin.words.toString());
+            shownPictures.addAll(margin.pictures);
+        }
+        for (Margin margin : all) {
+            String words = margin.words.toString();
+            boolean saysMore = !shownWords.contains(words)
+                    && !AT_MOST_A_PAGE_NUMBER.matcher(words).matches();
+            if (saysMore || !shownPictures.containsAll(margin.pictures)) cleaning.ask(Hidden.HEADERS, words);
         }
     }
 

@@ -46,7 +46,9 @@ final class Recordings {
             Pattern.compile("(frame_crop|conf_win)_(top|left)_offset +[01]+ = [1-9]");
     private static final Pattern CUT_SHORT = Pattern.compile("partial file|File ended prematurely");
     private static final Pattern SECONDS = Pattern.compile("(?m)^(start_time|duration)=(\\d+\\.\\d+)$");
-    private static final Pattern TAGS_OF_WAV = Pattern.compile("(?s)LIST....(INFO|adtl)|(?i:id3) ....ID3|iXML....<");
+    private static final Pattern TAGS_OF_WAV =
+            Pattern.compile("(?s)LIST....(INFO|adtl)|(?i:id3) ....ID3|iXML....<|.RIFF....WAVE"
+                    + "|APETAGEX|ID3[\\x02-\\x04]\\x00.{5}[A-Z]{3}|TAG[ -~\\xa0-\\xff]{0,90}\\x00{4}");
     private static final Set<String> STATE_DURATION = Set.of("wav", "aiff", "flac", "mp3", "flv", "mxf");
     private static final Pattern STRUCTURE =
             Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration|alpha_mode");

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import org.hollowmere.newsroom.attachment.cleaning.Pagination.Margin;
 import org.w3c.dom.Element;
 
 /** Drops the headers and footers of a Word document that are switched off, and asks about those that no page shows. */
@@ -67,18 +67,25 @@ final class WordHeaders {
     }
 
     /** The {@code related} parts are those of the body, by their ids. */
-    void askAboutUnshown(Map<String, String> related, Map<String, byte[]> copy, Cleaning cleaning) throws IOException {
-        var texts = new ArrayList<String>();
-        var shownTexts = new HashSet<String>();
+    void askAboutUnshown(
+            Map<String, String> related,
+            OpenXmlShapes.Relationships listed,
+            Map<String, byte[]> copy,
+            Cleaning cleaning)
+            throws IOException {
+        var margins = new ArrayList<Margin>();
+        var onPages = new HashSet<Margin>();
         for (String id : kept) {
-            byte[] header = copy.get(related.getOrDefault(id, ""));
-            if (header == null) continue;
-            texts.add(all(XmlTree.parse(header), "t").stream()
-                    .map(Element::getTextContent)
-                    .collect(Collectors.joining()));
-            if (shown.contains(id)) shownTexts.add(texts.getLast());
+            String name = related.getOrDefault(id, "");
+            byte[] part = copy.get(name);
+            if (part == null) continue;
+            var margin = new Margin();
+            all(XmlTree.parse(part), "t").forEach(text -> margin.words().append(text.getTextContent()));
+            listed.of(name).stream().filter(copy::containsKey).forEach(margin.pictures()::add);
+            margins.add(margin);
+            if (shown.contains(id)) onPages.add(margin);
         }
-        Pagination.askAboutUnshown(texts, shownTexts, cleaning);
+        Pagination.askAboutUnshown(margins, onPages, cleaning);
     }
 
     /** A section's properties are among those of its last paragraph. Here they come after its text. */
