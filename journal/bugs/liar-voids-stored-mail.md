@@ -20,4 +20,4 @@ A host signs for a parcel and then denies it. The other signer is cut off before
 **Withholding.** While the honest signer was silent, a liar could [withhold a parcel](twin-reader-skips-a-message.md), or the record that a copy is detached. An ack from beyond it on a later connection then erased a message that its reader did not mean.
 A second model reproduced both at ca6302b1, in `MailboxStoriesTest`. Every copy that a reader goes past now has a pin or is detached. So an ack that passes over one with neither asks all three hosts, and fails while one is silent.
 
-**What a liar can still do,** by reading: withhold both the winning pin and the detaching of a copy whose own pin was outbid, as when two routers chose at once. To prevent that, every ack of keyed mail on a later connection would need all three hosts. Parcels of bac96f4a have no signed list.
+**[What a liar can still do](liar-splits-an-election.md):** withhold both the winning pin and the detaching of a copy whose own pin was outbid, as when two routers chose at once. To prevent that, every ack of keyed mail on a later connection would need all three hosts. Parcels of bac96f4a have no signed list.

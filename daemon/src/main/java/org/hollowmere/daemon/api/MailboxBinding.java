@@ -30,6 +30,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
     private static final long RETRY_MILLIS = 250;
 
     private static final int REMEMBERED_SENDERS = 4096;
+    private static final int MAX_OVERDRAFT_BYTES = 2 << 20;
 
     private record Origin(Address from, @Nullable String replyTo) {}
 
@@ -139,6 +140,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
+        int cost = stored.data().length + Client.BYTES_PER_MESSAGE;
+        if (credit - cost < -MAX_OVERDRAFT_BYTES) return false;
         Map<String, Object> line = Json.object(
                 "event",
                 "message",
@@ -155,7 +158,6 @@ final class MailboxBinding implements DestinationBinding, Reader {
         if (posting != null && posting.replyTo() != null) line.put("reply_to", posting.replyTo());
         if (posting != null && posting.followsGap()) line.put("gap", true);
         noteOrigin(stored);
-        int cost = stored.data().length + Client.BYTES_PER_MESSAGE;
         boolean taken = outputQueue.addStoredMessage(line, stored.data(), () -> {
             putBack.run();
             retry.after(RETRY_MILLIS);

@@ -143,6 +143,7 @@ public final class MailboxCursor {
     void poll() {
         pass.poll();
         onNewsOfDrop();
+        closeOtherLogs();
     }
 
     boolean isHeldUp() {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.hollowmere.client.Client;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Stream;
@@ -22,6 +23,7 @@ import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.mail.Placement;
+import org.hollowmere.daemon.mail.box.StoredMessage;
 import org.hollowmere.daemon.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
@@ -95,14 +97,31 @@ class MailboxBindingTest {
                 .containsExactly("0", "1", "2", "3", "4");
     }
 
+    @Test
+    void shortMessagesOverdrawTheCreditByAtMostTwoMebibytes() throws Exception {
+        MailboxBinding reader = loop.submit(() -> bindReaderWith(1)).get();
+        var empty = new StoredMessage("a", 0, new Address(new byte[Address.SIZE]), new byte[0]);
+
+        int shown = 0;
+        while (shown < 10_000
+                && loop.submit(() -> reader.onStoredMessage(empty, false, () -> {}))
+                        .get()) if (++shown % 500 == 0) assertThat(lines()).hasSize(shown);
+
+        assertThat(shown).isEqualTo(2 * MIB / Client.BYTES_PER_MESSAGE);
+    }
+
     private MailboxBinding bindReader() {
+        return bindReaderWith(Long.MAX_VALUE);
+    }
+
+    private MailboxBinding bindReaderWith(long credit) {
         var reply = new ApiReply(1, outputQueue, () -> null);
         var open = new PendingOpen(reply, loop, () -> Rejection.notReady(mailbox.destination()), () -> {});
         var streams = new LabelledStreams(loop, outputQueue, new Budget(MIB));
         var binding = new MailboxBinding(
                 mailbox,
                 mailbox.newOutbox(Outbox.Host.of(loop, new Budget(0)), streams),
-                Long.MAX_VALUE,
+                credit,
                 loop,
                 open,
                 streams,

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -972,6 +973,30 @@ class HostedMailTest extends MailStories {
 
         reopen();
         assertThat(texts()).containsExactly("tip", "unread");
+    }
+
+    @Test
+    void aDeletionThatStallsLeavesTheAcksOfMailThatAnotherRouterStoresMeanwhile() throws Exception {
+        Storage hosted = open();
+        var hasStalled = new AtomicBoolean();
+        var stalling = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    if (method.getName().equals("erase") && !hasStalled.getAndSet(true)) {
+                        store(stored(INCOMING, 0, "read"), stored(INCOMING, 1, "unread"));
+                        readAndRemove(INCOMING, 0);
+                        hosted.forgetWhatIsKnown();
+                    }
+                    return method.invoke(hosted, arguments);
+                });
+        store(keyed(1, "old"));
+        removeAll(0);
+
+        try (var deleting = new MailStore(stalling)) {
+            deleting.eraseLeftovers(start);
+        }
+
+        reopen();
+        assertThat(texts()).containsExactly("unread");
     }
 
     @Test

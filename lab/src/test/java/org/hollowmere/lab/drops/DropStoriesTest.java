@@ -673,6 +673,49 @@ class DropStoriesTest {
         });
     }
 
+    @Test
+    void aKeyThatCameBothWaysLastsAsLongAsTheDropsDo() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            DropAddress drop = owner.goAway();
+            MailStore run = anotherRun(world, owner);
+            resendByAddress(world, sender, run);
+            sender.sendAndWait("s", drop, 0, "key");
+            MailStore.Pass pass = run.newPass();
+            assertThat(pass.read()).hasSize(1);
+            assertThat(pass.readDrop()).isEmpty();
+            run.remove(Map.of("again", 0L), Long.MAX_VALUE, world.now());
+
+            world.skipDays(10);
+
+            assertThat(sender.sendAndWait("later", drop, 0, "key")).isEqualTo("stored");
+            assertThat(owner.onAnotherMachine().readAll()).isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/false-gap-after-acked-letter.md")
+    void noGapFollowsALetterThatStayedOnlyForARepeat() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            var sender = new Sender(world);
+            sender.sendAndWait("first", owner.address(), 0, "key");
+            sender.send("s", owner.address(), 0, "key");
+            sender.sendAndWait("s", owner.address());
+            assertThat(owner.readAll()).containsExactly("first/0", "s/1");
+            owner.ack(owner.read.getLast());
+            world.skipDays(5);
+            sender.sendAndWait("s", owner.goAway());
+            world.skipDays(28);
+
+            owner = owner.onAnotherMachine();
+
+            assertThat(owner.readAll()).containsExactly("s/2");
+            assertThat(owner.read.getFirst().posting().followsGap()).isFalse();
+        });
+    }
+
     private static MailStore anotherRun(World world, Owner of) {
         return new MailStore(new HostedStorage(
                 world.client().network(), () -> {}, of.keys, world.token(QUOTA), new AtomicLong(), _ -> {}));

@@ -56,7 +56,7 @@ class MailSearchTest {
 
     /** journal/bugs/nine-mail-stories-fail.md has their causes. */
     @ParameterizedTest
-    @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408})
+    @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408, 414282})
     void wholeStoriesThatOnceFailed(long seed) throws Exception {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }

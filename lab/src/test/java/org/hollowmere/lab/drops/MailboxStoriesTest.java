@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.mail.Placement;
 import org.hollowmere.daemon.mail.box.MailStore;
@@ -73,6 +75,16 @@ class MailboxStoriesTest {
 
     @Test
     void norByWithholdingThatACopyIsDetachedHaveAnOldAckNameIt() throws Exception {
+        tellOfAWithheldDetaching(false);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/liar-splits-an-election.md")
+    void evenIfAnotherRouterPinsThatCopyMeanwhile() throws Exception {
+        tellOfAWithheldDetaching(true);
+    }
+
+    private void tellOfAWithheldDetaching(boolean isPinnedElsewhere) throws Exception {
         tell(() -> {
             World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
             liar.lies = List.of();
@@ -98,6 +110,7 @@ class MailboxStoriesTest {
             assertThat(texts(first.connection())).containsExactlyInAnyOrder("s/0", "behind it");
             first.machine.kill();
             liar.lies = List.of();
+            if (isPinnedElsewhere) assertThat(texts(opened().readAll(token))).contains("again");
 
             MailRouter second = opened();
             shown.stream().filter(it -> it.copy() != original).forEach(second::ack);
@@ -105,7 +118,7 @@ class MailboxStoriesTest {
             rejoin.run();
             world.sleep(300);
 
-            assertThat(texts(opened().readAll(token))).contains("s/0");
+            assertThat(texts(opened().readAll(token))).containsAnyOf("s/0", isPinnedElsewhere ? "again" : "s/0");
         });
     }
 
@@ -218,6 +231,34 @@ class MailboxStoriesTest {
             world.sleep(320);
 
             assertThat(texts(laptop.connection())).containsExactly("unread");
+        });
+    }
+
+    @Test
+    void andEachCallOfOneThatSleeps() throws Exception {
+        tell(() -> {
+            MailRouter server = opened();
+            var listeners = new ArrayList<Sleep.Listener>();
+            world.sleepOfNewRouters = new Sleep() {
+                @Override
+                public boolean isEnabled() {
+                    return true;
+                }
+
+                @Override
+                public Runnable listen(Listener listener) {
+                    listeners.add(listener);
+                    return () -> {};
+                }
+            };
+            MailModel.Connection phone = opened().readAll(token);
+            for (int call = 0; call < 3; call++, world.sleep(100)) listeners.forEach(Sleep.Listener::onOnline);
+            store(streamTo(server), "unread", "");
+
+            listeners.forEach(Sleep.Listener::onOnline);
+            world.sleep(15);
+
+            assertThat(texts(phone)).containsExactly("unread");
         });
     }
 
@@ -427,6 +468,116 @@ class MailboxStoriesTest {
             var hosts = new HostedStorage(world.client().network(), () -> {}, keys, token, new AtomicLong(), _ -> {});
             for (Section section : List.of(Section.PARCELS, Section.NOTES, Section.KEYS))
                 assertThat(hosts.list(section, Position.START).items()).isEmpty();
+        });
+    }
+
+    @Test
+    void aSweepKeepsTheRecordsThatAnUnnoticedRoutersMailNeeds() throws Exception {
+        tell(() -> {
+            MailRouter sweeper = opened();
+            store(streamTo(sweeper), "hello", "");
+            MailModel.Showing hello = sweeper.readAll(token).shown.getFirst();
+            sweeper.leave();
+            var sender = new Sender(world);
+            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
+            sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, "key");
+            MailRouter twin = opened();
+            MailModel.Connection reader = twin.readAll(token);
+            MailRouter.Inflow stream = twin.new Inflow(sender.keys.address(Suite.crypto()), false);
+            stream.send(model.onSent("resend", original.mail), 20);
+            store(stream, "behind it", "");
+            world.sleep(30);
+            twin.ack(reader.shown.getLast());
+            world.sleep(30);
+            twin.machine.kill();
+            world.skipDays(33);
+
+            sweeper.open(Placement.AS_BEFORE);
+            world.await("the open", sweeper::hasReader);
+            sweeper.ack(hello);
+            world.sleep(60);
+
+            assertThat(texts(opened().readAll(token))).containsExactly("resend");
+        });
+    }
+
+    @Test
+    void aRouterThatRunsAlreadyLoadsTheKeysThatAMoveBrings() throws Exception {
+        tell(() -> {
+            MailRouter mover = withOneCopy();
+            store(streamTo(mover), "tip", "key");
+            mover.grant(1);
+            world.sleep(1);
+            mover.ack(mover.connection().shown.getFirst());
+            world.sleep(1);
+            world.skipDays(1);
+            MailRouter other = opened();
+            store(streamTo(other), "other", "another key");
+            other.ack(other.readAll(token).shown.getFirst());
+            assertThat(other.readAll(token).shown).isEmpty();
+            assertThat(mover.readAll(token).shown).isEmpty();
+
+            other.leave();
+            store(streamTo(other), "resend", "key");
+
+            assertThat(other.readAll(token).shown).isEmpty();
+        });
+    }
+
+    @Test
+    void aReaderThatIsBehindIsNotShownTheResendOfWhatAnotherHasAcknowledged() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            for (int i = 0; i < 3; i++, world.sleep(5)) send(streamTo(first), "long" + i, "k" + i, 400_000);
+            store(streamTo(first), "tip", "key");
+            MailModel.Showing tip = first.readAll(token).shown.getLast();
+            MailRouter behind = opened();
+            behind.grant(1);
+            world.sleep(120);
+            first.ack(tip);
+            world.sleep(20);
+
+            store(streamTo(behind), "resend", "key");
+            behind.grant(100);
+            world.sleep(60);
+
+            assertThat(texts(behind.connection())).containsExactly("long0", "long1", "long2");
+        });
+    }
+
+    @Test
+    void anAnswerThatWasFetchedIsNotShownAfterAnAckThatFoundItErased() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(streamTo(first), "before", "");
+            store(answerAt(first), "answer", "");
+            MailModel.Showing answer = first.readAll(token).shown.getLast();
+            MailRouter second = opened();
+            second.grant(1);
+            world.sleep(30);
+
+            for (MailRouter router : List.of(first, second)) {
+                router.ack(answer);
+                world.sleep(30);
+            }
+            second.grant(100);
+            world.sleep(30);
+
+            assertThat(texts(second.connection())).containsExactly("before");
+        });
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/label-changes-between-connections.md")
+    void anAnswerThatAnotherRouterStoresHasOneLabelOnEveryConnection() throws Exception {
+        tell(() -> {
+            MailRouter second = opened();
+            MailModel.Connection early = second.readAll(token);
+            store(answerAt(opened()), "answer", "");
+            second.noticeTwin();
+            world.sleep(30);
+
+            assertThat(second.readAll(token).shown.getFirst().stream()).isEqualTo(early.shown.getFirst().stream());
         });
     }
 

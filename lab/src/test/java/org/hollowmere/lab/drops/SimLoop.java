@@ -69,6 +69,7 @@ final class SimLoop implements MailLoop, Reactor, Opener {
 
     private final World world;
     private final SimProcess process;
+    private final Sleep sleep;
     private final Timers timers;
     private final Signal due = new Signal();
     private CompletableFuture<Boolean> nextJobsGate = CompletableFuture.completedFuture(true);
@@ -76,6 +77,7 @@ final class SimLoop implements MailLoop, Reactor, Opener {
     SimLoop(World world, SimProcess process) {
         this.world = world;
         this.process = process;
+        sleep = world.sleepOfNewRouters;
         timers = new Timers(now());
         World.spawn(process, () -> {
             while (true) {
@@ -158,7 +160,7 @@ final class SimLoop implements MailLoop, Reactor, Opener {
 
     @Override
     public Sleep sleep() {
-        return Sleep.NEVER;
+        return sleep;
     }
 
     @Override

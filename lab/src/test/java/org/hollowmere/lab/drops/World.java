@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.daemon.mail.hosts.MailFormat;
@@ -111,6 +112,8 @@ final class World {
 
     /** Owners that start while this is set have their keys and pins refused until it is cleared. */
     boolean hasNoRoomForKeys;
+
+    Sleep sleepOfNewRouters = Sleep.NEVER;
 
     SimNetwork.Observer observer = (_, _) -> {};
 

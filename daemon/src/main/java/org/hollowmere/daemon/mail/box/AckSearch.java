@@ -91,7 +91,9 @@ final class AckSearch {
             if (stream == null)
                 results.put(
                         label,
-                        current.mayHave(label) ? AckResult.AMBIGUOUS : ofGoneStream(label, ack.getValue(), removal));
+                        current.mayHave(label)
+                                ? AckResult.AMBIGUOUS
+                                : ofGoneStream(label, ack.getValue(), reader.labels, removal));
             else streams.put(label, stream);
             if (stream != null && unseen.contains(label)) wanted.merge(stream, ack.getValue(), Math::max);
         }
@@ -125,14 +127,21 @@ final class AckSearch {
     }
 
     /** No stored mail has that label, but a reader may have been shown some that its writer has since taken back. */
-    private AckResult ofGoneStream(String label, long seq, Removal removal) throws StorageFailure, Malformed {
+    private AckResult ofGoneStream(String label, long seq, LabelOwners readers, Removal removal)
+            throws StorageFailure, Malformed {
         List<CopyList.Named> gone = keys.awaitingAck(Originals.By.LABEL, label, seq);
-        if (gone.isEmpty()) return AckResult.NOTHING;
+        if (gone.isEmpty()) return wasErasedElsewhere(label, readers) ? AckResult.DONE : AckResult.NOTHING;
         long stream = gone.getFirst().stream();
         if (gone.stream().anyMatch(it -> it.stream() != stream) || !isOnlyUse(label, stream))
             return AckResult.AMBIGUOUS;
         for (CopyList.Named it : gone) removal.acknowledgeGone(it.copy(), seq);
         return AckResult.NOTHING;
+    }
+
+    /** Whether the label can only mean the stream that has been fetched under it for this reader. */
+    private boolean wasErasedElsewhere(String label, LabelOwners readers) throws StorageFailure {
+        String fetched = readers.streamShownUnder(label).orElse(null);
+        return fetched != null && !keys.usesOf(label).isEmpty() && isOnlyUse(label, CopyList.Named.numberOf(fetched));
     }
 
     private boolean isOnlyUse(String label, long stream) throws StorageFailure {

@@ -81,6 +81,7 @@ public final class Election {
     Set<KeyPin> choose(List<Named> copies, long pass, Stored stored) throws StorageFailure {
         if (copies.isEmpty()) return Set.of();
         try (var _ = turns.take()) {
+            if (hosts != null && hasLostAChoice(copies, pass, stored)) reloadKeys.run();
             var choices = new ArrayList<>(propose(copies, pass, stored));
             if (hosts != null) {
                 var _ = MailStore.unlessRefused(() -> {
@@ -143,6 +144,19 @@ public final class Election {
         try (var _ = turns.take()) {
             write(hosts, CopyList.DETACHED, repeats.stream().map(Named::without).toList());
         }
+    }
+
+    /** Whether a copy that was chosen in place of one of these has gone. Another run's ack may have erased it. */
+    private boolean hasLostAChoice(List<Named> copies, long pass, Stored stored) throws StorageFailure {
+        for (Named it : copies) {
+            KeyPin best = originals.chosenLike(it.copy(), pass, false).stream()
+                    .findFirst()
+                    .orElse(it.copy());
+            if (!best.parcel().equals(it.copy().parcel())
+                    && !keys.isAcknowledged(it.copy())
+                    && !stored.has(best.parcel())) return true;
+        }
+        return false;
     }
 
     /** For each message that is not acknowledged, its best copy that is still stored. */

@@ -147,6 +147,14 @@ final class KeyIndex {
         return scratch.number(sql, copy.key().digest(), copy.until(), copy.key().storedAt()) > 0;
     }
 
+    /** Whether that repeat of an acknowledged message is the first to have come through the drop, whose keys last longer. */
+    boolean isFirstInDrop(KeyPin repeat) throws StorageFailure {
+        String sql =
+                "SELECT count(*) FROM keys WHERE digest = ? AND until >= ? AND until - stored_at > ? AND acknowledged";
+        return repeat.parcel().isInDrop()
+                && scratch.number(sql, repeat.key().digest(), repeat.key().storedAt(), MessageKey.LIFE_MILLIS) == 0;
+    }
+
     /** The streams with that label of which mail has lately been erased. */
     List<LabelUse> usesOf(String label) throws StorageFailure {
         return scratch.query(

@@ -469,6 +469,7 @@ public final class MailStore implements AutoCloseable {
         long unseen = own.oldestAfter(ownIndexedUpTo, networkTime);
         sweptAt = networkTime;
         try {
+            if (storage instanceof LogRecovery.Hosts hosts) unseen = oldestAtOr(hosts, unseen);
             Drop drop = storage.drop().orElse(null);
             long oldest = parcels.oldestOr(drop == null ? unseen : drop.oldestOr(unseen));
             for (List<Name> names = keys.expiredBy(oldest); !names.isEmpty(); names = keys.expiredBy(oldest)) {
@@ -499,13 +500,14 @@ public final class MailStore implements AutoCloseable {
                 && storage.drop().filter(Drop::lacksLetter).isEmpty();
     }
 
-    /** Of a mailbox that is being deleted: its keys and notes. Mail that has come meanwhile is left, and so are they if it has a note. */
+    /** Of a mailbox that is being deleted: its keys and notes. Mail that has come meanwhile is left, and then so are they. */
     public void eraseLeftovers(long networkTime) throws StorageFailure {
         retractUnconfirmed();
         remove(Map.of(), 0, networkTime);
         if (hasNotedMail()) return;
         for (Section section : List.of(Section.KEYS, Section.NOTES)) {
             storage.forEachPage(section, items -> {
+                if (hostsHaveParcels()) return; // Only now does that show that none of these is about new mail.
                 for (int from = 0; from < items.size(); from += Storage.MAX_RECORDS) {
                     storage.erase(items.stream()
                             .skip(from)
@@ -527,6 +529,23 @@ public final class MailStore implements AutoCloseable {
     public void listAgain() {
         storage.forgetWhatIsKnown();
         looksWanted.incrementAndGet();
+    }
+
+    /** Another router may have stored mail unnoticed, and a silent host may have the only honest copy. */
+    private static long oldestAtOr(LogRecovery.Hosts hosts, long time) throws StorageFailure {
+        LogRecovery.Survey first = hosts.survey(Section.PARCELS, Position.START);
+        long oldest = first.isOfAll() ? time : 0;
+        for (Item item : first.page().items()) {
+            Parcel parcel = checked(() -> Parcel.of(item));
+            oldest = Math.min(
+                    oldest, Math.min(parcel.storedAt(), 1000 * parcel.position().began()));
+        }
+        return oldest;
+    }
+
+    private boolean hostsHaveParcels() throws StorageFailure {
+        return storage instanceof LogRecovery.Hosts hosts
+                && !hosts.fetchParcels(Position.START).items().isEmpty();
     }
 
     private boolean hasNotedMail() throws StorageFailure {

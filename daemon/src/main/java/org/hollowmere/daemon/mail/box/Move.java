@@ -157,14 +157,18 @@ public final class Move {
         load(file);
         if (file.continuity().isNews()) hosts.markRestored();
 
-        long keysFloor = hosts.floor(Section.KEYS);
-        file.forEachPage(Section.KEYS, items -> writeAbove(keysFloor, items));
+        file.forEachPage(Section.KEYS, this::copyKeys);
         long floor = readFloor();
         repeatAcks(file, floor);
         file.forEachPage(Section.PARCELS, items -> copyParcels(floor, items));
         if (!file.continuity().restored())
             file.forEachPage(Section.OWN, this::copyReaches); // A torn copy may lack unread mail.
         writeFingerprints(new byte[0]);
+    }
+
+    /** Other runs look for new keys only in the last epochs. Tries within one hour write the same records. */
+    private void copyKeys(List<Item> records) throws StorageFailure {
+        writeAbove(hosts.surelyPast() / 1000 / OwnRecords.EPOCH_SECONDS * OwnRecords.EPOCH_SECONDS, records);
     }
 
     private long readFloor() throws StorageFailure {

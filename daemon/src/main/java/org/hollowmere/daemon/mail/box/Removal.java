@@ -113,7 +113,10 @@ final class Removal {
         boolean isNeeded = row.unkeyedEnd() > upTo;
         for (KeyPin copy : KeyPin.parse(row.keyed())) {
             if (isNeeded && copy.seq() >= upTo) break;
-            if (keys.isAcknowledged(copy)) continue;
+            if (keys.isAcknowledged(copy)) {
+                if (keys.isFirstInDrop(copy)) acknowledged.add(copy);
+                continue;
+            }
             if (copy.seq() >= before && copy.seq() < last)
                 recordsKnownFrom = election.requireRecordOf(copy, recordsKnownFrom);
             if (copy.seq() >= upTo || (copy.seq() != last && originals.isDetached(copy))) {

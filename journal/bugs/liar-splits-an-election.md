@@ -1,0 +1,11 @@
+# A hostile host, a silent one and an old ack can lose a keyed message that was sent twice
+
+    Findings: new
+    Status: open
+    Test: MailboxStoriesTest.evenIfAnotherRouterPinsThatCopyMeanwhile (expected to fail)
+    Found by: a model reading its own fix, at 1a36c1e0
+
+One router pins a message and detaches its resend, and its reader goes past the resend. A host signs for both records and then denies them, and the other signer falls silent before the third has copied them.
+A second router therefore pins the resend. The first reader's ack, on a later connection, now names that, and both copies are erased unacknowledged.
+
+**Cause.** Paxos on two of three hosts does not bear a liar. [The guard](liar-voids-stored-mail.md) asks all three only about a copy with no pin.
