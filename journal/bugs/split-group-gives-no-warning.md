@@ -27,19 +27,17 @@ No run that had them as donors is like that. So they *doubt* it: their responses
 | Move the break when such a run is heard of | A goes on confirming with the host that has not heard, and those records are later again |
 | The doubter begins a new run at once, or the doubted host on one peer's word | A liar could then end an honest host's run, and keep it from catching up |
 
-**That cure at first had two gaps**, both closed with no new field.
+It costs nothing unless a run is older than a break. A host whose clock is behind that far waits for one call from each donor.
 
-- It compared A''s start with the break, so a clock that was ahead hid it. `norDoesOneWhoseClockWasAheadWhenItStarted` made short reads at f14d457b. A host with a break now doubts every run that it hears of later, until that run answers it as catching up.
-- An A' that had caught up, but had yet to mark its disk, answered as catching up and then served. Now a change of view before it serves begins its rounds again, as in the model (`SeatTest`).
+**That cure had two gaps, and one is closed.** An A' that had caught up, but had yet to mark its disk, answered as catching up and then served. Now a change of view before it serves begins its rounds again, as in the model (`SeatTest`).
 
-With the first change, `-DGOSSIP -DSPARES=1` holds in 23,257,554 states, with hash compaction. With both, 1,500 seeds of the store's search from 6400000 show nothing.
-
-**What it costs.** Nothing in a group that has had no break. In any other, a restarted host waits for one call from each donor. On real processes, on shared cores, six restarts took 5 to 9.5 s, against 4 to 4.5 s before the break.
-A liar there can end a serving host's run while the third catches up. It could before too, unless it had restarted since the break.
+**A clock that puts A' after the break still hides it**: `norDoesOneWhoseClockWasAheadWhenItStarted`. The commit "Doubt a forgotten run without a clock, and serve only in the view caught up in" had a host with a break doubt every later run.
+That passed the story, the model in 23,257,554 states, and 1,500 seeds of the store's search. **It was taken back.** Only the doubter's own call lifts a doubt, and on real processes those calls still reach a twin's earlier machine.
+So after any break a [later twin never served](later-twin-never-serves.md). Restarts also took 5 to 9.5 s, against 4.5 s. It would work if requests said whether their sender serves, which is a new field.
 
 **The first two stay open.** Each needs two seats with two machines, so that two pairs serve with no machine in common. Each pair gets exactly the packets of a healthy group whose third host is down, which must confirm.
 
 A superseded host that is a former is copied from once it is reached. An older twin is not, so what it alone has is lost with it.
 
 **A second model, reading it at 15300e78, agrees that the first two have no fix.** A pair that can hear nothing else must serve, and has nothing to warn of.
-It asked that the cure of the third not rest on clocks, which has since been done.
+But the cure of the third still rests on clocks. A new field, as above or as in the table's first option, is left to try.

@@ -542,6 +542,21 @@ class RegressionStoriesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/fast-clock-moves-a-break.md", withExceptions = AssertionError.class)
+    void aBreakThatAFastClockHasDatedWarnsNobodyWhoWroteLater() throws Exception {
+        playWithTwoSources(
+                2,
+                new Begin(0, new Fault.Kill(0)),
+                new Begin(2, new Fault.OldDisk(1)),
+                new Begin(0, new Fault.WrongNetworkTime(3, Duration.ofDays(45))),
+                new Wait(90_000),
+                new Begin(1, new Fault.Pause(1)),
+                new Step.ChangeHosts(0),
+                new Tip(1, 0, 1, 0),
+                new Wait(180_000));
+    }
+
+    @Test
     void aLossIsNotAcceptedWithoutTheThirdHost() throws Exception {
         Log log = play(
                 3,

@@ -93,6 +93,7 @@ class StoreSearchTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/split-group-gives-no-warning.md", withExceptions = AssertionError.class)
     void norDoesOneWhoseClockWasAheadWhenItStarted() throws Exception {
         forgetSuccessor(
                 List.of(

@@ -13,7 +13,7 @@ import org.hollowmere.store.protocol.Standing;
 
 /**
  * Two old disks can forget a run, and open without it. That run may serve still, and lack what has been confirmed since. So a
- * host doubts a run that it hears of only after it has caught up, if it knows of a break. It is {@code doubted} in
+ * host doubts a run that it hears of only after it has caught up, if that began before its break. It is {@code doubted} in
  * verify/models/seats.pml. It lasts for one run of this host, under the lock of its {@link Seat}.
  */
 final class Doubts {
@@ -22,13 +22,13 @@ final class Doubts {
     /** The last word of each other seat's run. */
     private final Map<Run, Standing> heard = new HashMap<>();
 
-    /** @param hasBreak whether this run has caught up, and has a break */
-    void onLearnt(View before, View now, boolean hasBreak) {
+    /** @param brokenAt this run's break, if it has caught up and has one */
+    void onLearnt(View before, View now, long brokenAt) {
         doubted.retainAll(now.runs());
         heard.keySet().retainAll(now.runs());
-        if (!hasBreak || now.runs().size() < Seating.SEATS) return;
+        if (now.runs().size() < Seating.SEATS) return;
         for (Run run : now.runs()) {
-            if (!before.runs().contains(run) && run.startedAt() > 0) doubted.add(run);
+            if (!before.runs().contains(run) && run.startedAt() > 0 && run.startedAt() <= brokenAt) doubted.add(run);
         }
     }
 

@@ -93,7 +93,7 @@ final class Seat {
             caughtUp = false;
             unbrokenSince = 0;
         }
-        doubts.onLearnt(before, view(), unbrokenSince > 0);
+        doubts.onLearnt(before, view(), unbrokenSince);
         round = new Round(view(), false);
         onChange.run();
     }

@@ -83,6 +83,17 @@ class SeatTest {
         assertThat(seat.awaits(peer.address())).isTrue();
     }
 
+    /** Calls to that address may still reach the earlier machine, so no answer would lift a doubt. */
+    @Test
+    void aTwinThatStartsAfterABreakIsNamedAtOnce() throws Exception {
+        Seat seat = serving(keys.getFirst(), Standing.State.CATCHING_UP, 1000);
+        Run twin = all.runs().getLast().next(keys.getLast().seed(), 2000);
+
+        seat.learn(all.with(List.of(twin)));
+
+        assertThat(seat.standing(true, 0).view().runs()).contains(twin);
+    }
+
     /** An old folder replaces it as seized, and then replaces that successor before any host has heard. */
     @Test
     void aSeizedHolderIsNotTakenForOverlooked() throws Exception {
