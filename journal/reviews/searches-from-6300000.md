@@ -13,3 +13,13 @@ All four broke `RECOVERY`. They were first taken for gaps in the judge, and only
   It now allows that sentence if a host goes by a renewal which the spare signed, which the main folder lacked, and whose retention differs. It still allows none in the final checks.
 
 The judge also excuses a deleted tip that comes back, once its tombstone has expired and a disk is lost. So the search cannot find [that kind of fault](../bugs/two-restarts-revive-a-deleted-tip.md).
+
+## From seed 6400000
+
+| search | seeds | code | failed |
+| --- | --- | --- | --- |
+| store | 1,500 | shortly before 067b5c1e | none |
+| newsroom | the first 1,500 | 067b5c1e | [6400209](../bugs/hidden-hiring-passes-for-a-removal.md), fixed |
+| newsroom | the next 2,000 | e9cd27a4 | [6401717](../bugs/fast-clock-moves-a-break.md), open |
+
+All ran before [one change to hosts was taken back](../bugs/later-twin-never-serves.md).
