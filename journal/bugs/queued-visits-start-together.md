@@ -9,4 +9,4 @@
 
 **Fix.** Fischer's mutual exclusion: a program writes its mark first, and begins only if that is still the newest a second later. The other waits for that visit's end, and ten minutes.
 
-**Cost.** One second for each visit.
+**Cost.** One second for each visit. A start that fails, as with no socket, now counts as a visit too.

@@ -30,6 +30,8 @@ By reading, unless a row says that it was seen. None has been followed up.
 | files | Seen with the cleaner alone: half of a WAV, FLAC, MP3 or AVI file passes as whole. A superscript that a later style cancels still makes 105 into 10^5. A header that no page shows is asked about only if the file says that it has one page |
 | chat | The notice of a gap is dropped with a repeated or blocked post |
 
+Those of sources, files and the chat have since been mended: [the testnet](../bugs/testnet-page-joins-public-routers.md), [recordings](../bugs/half-a-recording-passes.md), [superscripts](../bugs/cancelled-superscript-changes-a-number.md), [headers](../bugs/unshown-header-goes-unasked.md) and [the gap](../bugs/gap-is-dropped-with-its-post.md). So has [a slow JPEG 2000 picture](../bugs/jpeg-2000-holds-the-cleaner.md) like the one below.
+
 ## Fuzzing
 
 At 4a8a884f, for ten minutes a target, on idle time, with 20 s for each input. No input threw.
