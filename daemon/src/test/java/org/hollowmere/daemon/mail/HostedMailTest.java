@@ -28,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
@@ -997,6 +998,33 @@ class HostedMailTest extends MailStories {
 
         reopen();
         assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aPageThatLacksAParcelIsReadAgainFromItsStart() throws Exception {
+        store(stored(StreamLabels.of(2), 0, "of an earlier run"));
+        reopen();
+        storeAt(2_000, stored(StreamLabels.of(3), 0, "begins an epoch"));
+        var lastParcel = new AtomicReference<>(Position.START);
+        for (int seq = 0; seq < 2; seq++) {
+            Arrival it = stored(INCOMING, seq, "m" + seq);
+            store(new Arrival(it.stored(), it.key(), it.deadline(), 0, lastParcel));
+        }
+        Storage hosted = open();
+        var hasLacked = new AtomicBoolean();
+        var lacking = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    Object result = method.invoke(hosted, arguments);
+                    if (!(result instanceof Storage.Page page) || page.items().size() != 4 || hasLacked.getAndSet(true))
+                        return result;
+                    var items = new ArrayList<>(page.items());
+                    items.remove(2);
+                    return new Storage.Page(items, false);
+                });
+
+        try (var reader = new MailStore(lacking)) {
+            assertThat(Mail.texts(reader)).containsExactly("of an earlier run", "begins an epoch", "m0", "m1");
+        }
     }
 
     @Test

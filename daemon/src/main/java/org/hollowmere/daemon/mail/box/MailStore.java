@@ -629,7 +629,9 @@ public final class MailStore implements AutoCloseable {
                     recovery.firstStored(parcels.unmetBefore(found, pass)).orElse(null);
             if (skipped != null) {
                 storage.forget(Section.PARCELS);
-                return skipped.withCount(0);
+                // None of this page has been taken. The start itself would mean the end.
+                Position again = after.equals(Position.START) ? after.withCount(1) : after;
+                return again.compareTo(skipped.withCount(0)) < 0 ? again : skipped.withCount(0);
             }
         }
         for (Parcel parcel : found) {
