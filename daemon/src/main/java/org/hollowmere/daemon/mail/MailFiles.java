@@ -201,7 +201,12 @@ final class MailFiles {
         if (!exists(name)) return Optional.empty();
         Path file = Files.exists(directory.mailFile(name)) ? directory.mailFile(name) : directory.hostsFile(name);
         if (file.toFile().length() == 0) return Optional.of(NO_FILE);
-        return Optional.of(Files.readAttributes(file, "unix:ino,size,ctime").toString());
+        Path spool = SpoolingStorage.spoolOf(file);
+        return Optional.of(stampOf(file) + (Files.exists(spool) ? stampOf(spool) : ""));
+    }
+
+    private static String stampOf(Path file) throws IOException {
+        return Files.readAttributes(file, "unix:ino,size,ctime").toString();
     }
 
     Problem lostFile(String name, String hint) throws Problem {

@@ -134,6 +134,18 @@ class SpoolTest {
         assertThat(continuityAfter(Placement.AS_BEFORE).restored()).isTrue();
     }
 
+    /** A mailbox that was found damaged is tried again only once its stamp has changed. */
+    @Test
+    void movingItAwayChangesTheMailboxsStamp() throws Exception {
+        Path spool = leaveASpool();
+        var files = new MailFiles(directory, QUOTA);
+        String before = files.stamp("box").orElseThrow();
+
+        Files.delete(spool);
+
+        assertThat(files.stamp("box")).get().isNotEqualTo(before);
+    }
+
     private Path leaveASpool() throws StorageFailure {
         try (MailStore store = openSlowly()) {
             store(store, arrival("b", 0, "meanwhile"));
