@@ -1028,6 +1028,25 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
+    void aMoveThatIsResumedBringsAgainTheKeysThatASweepHasErased(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        Mail.put(file, Mail.withKey(stored(INCOMING, 0, "tip"), "key"));
+        try (MailStore old = Mail.open(file)) {
+            old.remove(Map.of(INCOMING, 0L), 0, 0);
+            move(old);
+        }
+        Mail.put(file, Mail.withKey(stored(StreamLabels.of(2), 0, "resend"), "key"));
+        removeAll(0);
+
+        try (MailStore old = Mail.open(file)) {
+            move(old);
+        }
+
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
     void anAckIsNotForgottenWhenItsOnlyWitnessFallsSilent() throws Exception {
         store(stored("a", 0, "read"));
         awaitSameRecords();

@@ -235,6 +235,24 @@ class MailboxStoriesTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/moved-mail-unseen-by-connected-reader.md")
+    void alsoIfThatMailIsOldAndHasMoved() throws Exception {
+        tell(() -> {
+            MailRouter mover = withOneCopy();
+            store(streamTo(mover), "old", "");
+            world.skipDays(1);
+            MailRouter laptop = opened(new Placement.Publishing(new Placement.Hosts(token), false));
+            laptop.grant(100);
+            world.sleep(400);
+
+            mover.open(new Placement.Hosts(token));
+            world.sleep(400);
+
+            assertThat(texts(laptop.connection())).containsExactly("old");
+        });
+    }
+
+    @Test
     void andEachCallOfOneThatSleeps() throws Exception {
         tell(() -> {
             MailRouter server = opened();

@@ -166,9 +166,13 @@ public final class Move {
         writeFingerprints(new byte[0]);
     }
 
-    /** Other runs look for new keys only in the last epochs. Tries within one hour write the same records. */
+    /** Other runs look for new keys only in the last epochs. Tries within one hour write the same records, unless a sweep may have erased those. */
     private void copyKeys(List<Item> records) throws StorageFailure {
-        writeAbove(hosts.surelyPast() / 1000 / OwnRecords.EPOCH_SECONDS * OwnRecords.EPOCH_SECONDS, records);
+        long swept = hosts.floor(Section.KEYS);
+        List<Item> renamed = records.stream()
+                .map(it -> new Item(new Name(Section.KEYS, in(swept, it.name().position())), it.version(), it.body()))
+                .toList();
+        writeAbove(hosts.surelyPast() / 1000 / OwnRecords.EPOCH_SECONDS * OwnRecords.EPOCH_SECONDS, renamed);
     }
 
     private long readFloor() throws StorageFailure {
