@@ -7,7 +7,7 @@
 
 The check before `bac96f4a` left out 19 of the router's 22 usual plans, nearly all stories, `audit`, `bridges`, `siege` and the power cuts.
 
-[The check after it](../reviews/last-check-after-bac96f4a.md) ran most of those, and lists the rest. It had four to nine cores, and fixes landed meanwhile, so many plans ran before the last of them.
+[The check after it](../reviews/last-check-after-bac96f4a.md) ran most of those, and lists the rest. It had four to nine cores, and fixes landed meanwhile, so every plan ran before the last of them.
 [The lists of promises](../../verify/promises) mark over 30 rows that no plan checks, among them R73, R74 and T67 to T69.
 
 **To do.** Run every plan on one commit, with cores to spare. This is a gap in the checks, so no test can show it.
