@@ -674,6 +674,29 @@ class DropStoriesTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/liar-and-full-host-hide-a-letter.md")
+    void aLiarBesideAFullHostCannotHideAConfirmedLetter() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            World.Host liar = world.restartAsLiar(Lie.FALSE_RECEIPT);
+            world.hosts.getLast().machine.disk().setFreeSpace(0);
+            assertThat(new Sender(world).sendAndWait("s", drop)).isEqualTo("stored");
+            liar.lies = List.of();
+            liar.machine.disk().setFreeSpace(0); // From now on it denies the letter, and refuses it.
+            world.sleep(300);
+
+            var shown = new ArrayList<String>();
+            for (int run = 0; run < 10; run++) { // A scan hears only the two quickest hosts.
+                owner = owner.onAnotherMachine();
+                shown.addAll(owner.readAll());
+            }
+
+            assertThat(shown).contains("s/0");
+        });
+    }
+
+    @Test
     void aKeyThatCameBothWaysLastsAsLongAsTheDropsDo() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
