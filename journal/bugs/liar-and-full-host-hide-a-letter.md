@@ -10,4 +10,4 @@ None of ten readers is shown it, or told that a letter is lacking. With the mail
 
 **Cause.** [A cure for a repeat](lone-letter-escapes-its-ack.md) takes a letter that both other hosts lack to have had no receipt, which trusts both. And a scan hears only the two quickest hosts, which is older.
 
-**Left to try.** Nothing was built. Show such a letter again, and accept the repeat, which is the lesser harm. For every reader to see it, a scan must also wait for the third host while one is full.
+**Left to try.** Show such a letter again, and accept the repeat, which is the lesser harm. With that wait taken out of `DropWalk.writeBack`, this test passes, and the cure's own fails. For every reader to see it, a scan must also wait for the third host while one is full.
