@@ -2,7 +2,7 @@
 
     Findings: K83
 
-*2027-01-09, by a model that wrote none of the fixes.* It ran 62 of [the harness's](../../verify/harness/README.md) 83 plans, each once and with a new seed. No rule or plan was changed. [Earlier checks](promise-checks.md) have their own file.
+*2027-01-09, by a model that wrote none of the fixes.* It ran 68 of [the harness's](../../verify/harness/README.md) 83 plans, each once and with a new seed. No rule or plan was changed. [Earlier checks](promise-checks.md) have their own file.
 
 **It is partial, and it is not of one commit.** Fixes landed while it ran, so it began with the plans that those touch least, and that had gone longest without a run. A row says nothing of later commits.
 **Nothing here ran after aad158ec.** Three more fixes to hosts and mail followed it, 5001fb4d, 1789d1f4 and 0f996d0f, and one to a damaged spool, c3459d0f. Most runs had fuller cores than the three quarters that were intended.
@@ -25,13 +25,18 @@ Messages that were not confirmed failed explicitly, or lost their connection. In
 | audit `wiped` | f14d457b | 109018 | 4 | 78, 19 | 8,294 of 9,140 confirmed, slowest restart 10.7 s | none |
 | bridges `firewall` | f14d457b | 109016 | 4 | 76, 13 |  | none |
 | drops `chat` | 067b5c1e | 109047 | 9 | 85, 18 | 3,651 of 3,764 confirmed | none |
+| drops `expiry` | aad158ec | 109076 | 9 | 87, 22 | 877 of 1,113 confirmed | none |
 | drops `five` | aad158ec | 109070 | 9 | 91, 28 | 23,742 of 25,380 confirmed | none |
 | drops `sleep` | e9cd27a4 | 109063 | 9 | 87, 27 | 3,866 of 3,907 confirmed | none |
 | drops `two` | 067b5c1e | 109049 | 9 | 89, 23 | 11,647 of 11,853 confirmed | none |
+| newsroom `calendar` | aad158ec | 109074 | 9 | 83, 18 | 5 stories | none |
 | newsroom `desks` | aad158ec | 109069 | 9 | 90, 31 | 21 stories | none |
 | newsroom `hosts` | 067b5c1e | 109048 | 9 | 86, 17 | 23 stories | none |
+| newsroom `load2` | aad158ec | 109079 | 9 | 45, 9 | 14 tips, 5 replies, 7 deleted, 3 faults | none |
 | newsroom `load3` | e9cd27a4 | 109054 | 9 | 86, 21 | 26 tips, 10 replies, 9 deleted, 14 faults | none |
+| newsroom `pages` | aad158ec | 109072 | 9 | 89, 32 | 7 stories | none |
 | newsroom `power` | e9cd27a4 | 109065 | 9 | 88, 31 | 527 tips, 8 replies, 10 faults | none |
+| newsroom `power`, the control | aad158ec | 109078 | 9 | 85, 31 | 97 tips, 4 replies, 1 faults | **T1, T3, T9, T10, T11, T55** |
 | newsroom `roster` | e9cd27a4 | 109055 | 9 | 85, 18 | 18 stories | none |
 | newsroom `upgrade` from 179b17f6 | 067b5c1e | 109050 | 9 | 82, 0 | 1 story | none |
 | newsroom `upgrade` from bac96f4a | 067b5c1e | 109046 | 9 | 79, 18 | 1 story | none |
@@ -62,10 +67,12 @@ Messages that were not confirmed failed explicitly, or lost their connection. In
 | router `mtu` | f14d457b | 109005 | 4 | 64, 0 | 5,181 of 5,259 confirmed, slowest restart 7.0 s | none |
 | router `narrow` | f14d457b | 109009 | 4 | 74, 12 | 3,829 of 4,197 confirmed | none |
 | router `nat` | 9d5ed2ad | 109038 | 6 | 87, 24 | 5,255 of 6,416 confirmed, slowest restart 27.6 s | none |
+| router `one-core` | aad158ec | 109081 | 9 | 54, 15 | 8,172 of 8,499 confirmed, slowest restart 51.3 s | **R42** |
 | router `operators` | e9cd27a4 | 109060 | 9 | 84, 14 | 4,253 of 4,412 confirmed, slowest restart 7.2 s | none |
 | router `partitions` | 9d5ed2ad | 109034 | 6 | 85, 28 | 4,447 of 4,838 confirmed | none |
 | router `pause-all` | 9d5ed2ad | 109032 | 6 | 81, 16 | 5,736 of 5,744 confirmed, slowest restart 13.8 s | none |
 | router `pause-vm` | 9d5ed2ad | 109030 | 6 | 79, 6 | 2,803 of 3,080 confirmed | none |
+| router `slow-hosts` | aad158ec | 109077 | 9 | 72, 14 | 3,266 of 3,516 confirmed | none |
 | router `storm` | e9cd27a4 | 109056 | 9 | 87, 22 | 5,756 of 7,781 confirmed, slowest restart 10.9 s | none |
 | router `surge` | e9cd27a4 | 109064 | 9 | 86, 26 | 9,787 of 12,269 confirmed, slowest restart 34.0 s | **R45** |
 | router `suspend-all` | f14d457b | 109006 | 4 | 66, 5 | 8,390 of 8,975 confirmed | none |
@@ -84,7 +91,7 @@ Messages that were not confirmed failed explicitly, or lost their connection. In
 - **R45**, in `surge`: [308 of 3,064 ordinary messages failed](../bugs/surge-fails-ordinary-messages.md), 305 by timeout. The last two checks had 51 and 60.
 - **R45**, in `overload`: [receipts fell for the first 5 s of a surge](../bugs/goodput-falls-as-a-surge-begins.md). Earlier audits saw that rule break, but no open bug had it.
 - **R41**, in `isolated` and `half-nat`, as in earlier checks: [there was no route at all](../bugs/no-route-at-all.md). Both faults of `half-nat` left two relays, and the addresses were reached within 10 s of the others' return.
-- The controls, with syncing switched off, must fail.
+- The controls, with syncing switched off, failed as they must.
 
 But for the controls, no run lost, doubled or reordered anything confirmed. `two-cores` shared its two with other plans.
 
@@ -99,15 +106,15 @@ Scripts outside the harness did these, on real processes.
 | The blocks of bac96f4a's guides to a newsroom, the chat, an application, a chat room and forum, a site (without its browser), a private site, and a site on several machines | 067b5c1e | All gave what they say. So did the application with that release's client library |
 | Its guides to mail hosts (`status`, `replace` and `revoke`) and to a sleeping device | 067b5c1e | They work |
 | Its other newsroom commands: `page`, `renew`, a removal, `backup`, `restore`, `recover`, `replace-host`, `invite` and `fetch`. A router and a tip through a testnet's bridge | aad158ec | They work. The script first broke off twice by its own mistakes: it gave `recover` one passphrase, and looked for the fetched roster in the wrong folder |
-| Its guide to starting a network, from the tarball, in twelve namespaces. Then one more relay, without systemd | aad158ec | They work. Right after the relay's `status` first said ready, its metrics, which are sampled, still said 0. They were not read again |
+| Its guide to starting a network, from the tarball, in twelve namespaces. Then one more relay, without systemd | aad158ec | They work. Right after the relay's `status` first said ready, its metrics, which are sampled every 5 s, still said 0. They were not read again |
 
 ## Not run
 
-- router: `short`, `one-core`, `slow-hosts`
+- router: `short`
 - slots: `short`
-- drops: `short`, `five-apart`, `expiry`
+- drops: `short`, `five-apart`
 - audit: `short`
-- newsroom: `calendar`, `hostile`, `load2`, `pages`, `short`, `hostile-of-two`, `crowd`, `rounds2`, `rounds3`, `scripted2`, `scripted3`
+- newsroom: `hostile`, `short`, `hostile-of-two`, `crowd`, `rounds2`, `rounds3`, `scripted2`, `scripted3`
 - siege: `siege`
 - cost: `everyday`
 
