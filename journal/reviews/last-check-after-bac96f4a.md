@@ -90,6 +90,7 @@ Messages that were not confirmed failed explicitly, or lost their connection. In
 - **R44**, in `starved_early`, is new: [two builds timed out, and a starved relay refused none](../bugs/starved-relay-answers-builds-late.md).
 - **R45**, in `surge`: [308 of 3,064 ordinary messages failed](../bugs/surge-fails-ordinary-messages.md), 305 by timeout. The last two checks had 51 and 60.
 - **R45**, in `overload`: [receipts fell for the first 5 s of a surge](../bugs/goodput-falls-as-a-surge-begins.md). Earlier audits saw that rule break, but no open bug had it.
+- **R42**, in `one-core`: [two addresses took 46 and 51 s](../bugs/many-destinations-restart.md). Other plans shared its core.
 - **R41**, in `isolated` and `half-nat`, as in earlier checks: [there was no route at all](../bugs/no-route-at-all.md). Both faults of `half-nat` left two relays, and the addresses were reached within 10 s of the others' return.
 - The controls, with syncing switched off, failed as they must.
 
