@@ -2,14 +2,14 @@
 
     Findings: new
     Status: open
-    Test: DropStoriesTest.orIsCoveredByAnAckThatCannotFindIt (expected to fail), aFailedLetterThatOnlyOneHostHasRoomForWaitsUntilAnyAckWouldFindIt
+    Test: DropStoriesTest.orIsCoveredByAnAckThatCannotFindIt, aFailedLetterThatOnlyOneHostHasRoomForWaitsUntilAnyAckWouldFindIt (both expected to fail)
     Found by: MailSearchTest, seed 304119, at 9375eacc
 
 Two full hosts refuse a letter, and so also its write-back. It was shown from the third. Its ack, at another router, heard only the first two, found nothing and succeeded. The letter came again.
 
-**Mended while all hosts answer.** If both others lack it and tell of no break, it has had no receipt, and waits until a second host takes it.
+**Tried, in 6b7dc50c, and undone.** If both others lacked it and told of no break, it was taken to have had no receipt, and waited until a second host took it. That let [a liar hide a confirmed letter](liar-and-full-host-hide-a-letter.md) from every reader.
 
-**What is left.** With one of the full hosts silent, it may have had a receipt, and must be shown, or full hosts could not be emptied. If its holder is then silent at an ack on another router, it comes again. Nothing is lost.
+It had also left a case. With one of the full hosts silent, it may have had a receipt, and must be shown, or full hosts could not be emptied. If its holder is then silent at an ack on another router, it comes again. Nothing is lost.
 
 | option that lost | why |
 | --- | --- |

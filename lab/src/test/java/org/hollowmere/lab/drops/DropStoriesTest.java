@@ -630,6 +630,7 @@ class DropStoriesTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/lone-letter-escapes-its-ack.md")
     void aFailedLetterThatOnlyOneHostHasRoomForWaitsUntilAnyAckWouldFindIt() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
@@ -674,8 +675,17 @@ class DropStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/liar-and-full-host-hide-a-letter.md")
     void aLiarBesideAFullHostCannotHideAConfirmedLetter() throws Exception {
+        readTenTimesBesideALiarAndAFullHost(1);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/liar-and-full-host-hide-a-letter.md")
+    void notEvenFromOneReader() throws Exception {
+        readTenTimesBesideALiarAndAFullHost(10);
+    }
+
+    private void readTenTimesBesideALiarAndAFullHost(int leastShowings) throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
             DropAddress drop = owner.goAway();
@@ -692,7 +702,7 @@ class DropStoriesTest {
                 shown.addAll(owner.readAll());
             }
 
-            assertThat(shown).contains("s/0");
+            assertThat(shown).filteredOn("s/0"::equals).hasSizeGreaterThanOrEqualTo(leastShowings);
         });
     }
 

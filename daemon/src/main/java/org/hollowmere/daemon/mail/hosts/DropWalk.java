@@ -1,7 +1,6 @@
 package org.hollowmere.daemon.mail.hosts;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,7 +28,6 @@ import org.hollowmere.daemon.mail.drop.Envelope;
 import org.hollowmere.daemon.mail.drop.Letter;
 import org.hollowmere.daemon.mail.hosts.LetterFates.Fate;
 import org.hollowmere.store.client.Found;
-import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Futures;
@@ -229,7 +227,11 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         }
         Map<Position, Fate> fates = new LetterFates(hosts, secrets.key(), credential)
                 .of(List.copyOf(doubtful), it -> age(it, now) > SETTLED_MILLIS);
-        writeBack(letters.values(), fates);
+        writeBack(letters.values().stream()
+                .filter(it -> fates.get(it.position) == Fate.ON_ONE_HOST)
+                .map(Candidate::entry)
+                .toList());
+        fates.replaceAll((_, fate) -> fate == Fate.ON_ONE_HOST ? Fate.HELD : fate);
         for (Candidate letter : letters.values()) {
             Fate own = fates.computeIfAbsent(letter.position, _ -> Fate.HELD);
             if (own == Fate.UNSURE) firstWaiting = earlier(firstWaiting, letter.position);
@@ -248,23 +250,10 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
         if (at.after.compareTo(at.upTo) >= 0) end(at);
     }
 
-    /**
-     * Of those that only one host has. Hosts that have no room for them must not keep the drop from being read and emptied. So only a
-     * letter that has had no receipt waits for room, since an ack at another router might not find it.
-     */
-    private void writeBack(Collection<Candidate> letters, Map<Position, Fate> fates) throws StorageFailure {
-        List<Candidate> lone = letters.stream()
-                .filter(it -> fates.getOrDefault(it.position, Fate.HELD).isOnOneHost())
-                .toList();
-        if (!lone.isEmpty()) {
-            Receipts receipts =
-                    hosts.writeBack(lone.stream().map(Candidate::entry).toList(), credential);
-            hosts.confirm(receipts.answered());
-            for (int i = 0; i < lone.size(); i++)
-                if (receipts.whole(i).standings().size() < 2)
-                    fates.replace(lone.get(i).position, Fate.UNCONFIRMED, Fate.UNSURE);
-        }
-        fates.replaceAll((_, fate) -> fate.isOnOneHost() ? Fate.HELD : fate);
+    /** Hosts that have no room for them must not keep the drop from being read and emptied. */
+    private void writeBack(List<Entry> letters) throws StorageFailure {
+        if (!letters.isEmpty())
+            hosts.confirm(hosts.writeBack(letters, credential).answered());
     }
 
     private enum Verdict {

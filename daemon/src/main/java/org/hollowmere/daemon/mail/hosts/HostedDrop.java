@@ -161,7 +161,7 @@ public final class HostedDrop implements Drop {
         Fate fate = new LetterFates(hosts, secrets.key(), credential)
                 .of(List.of(letter), _ -> false)
                 .getOrDefault(letter, Fate.ABSENT);
-        if (!fate.isOnOneHost()) return fate == Fate.HELD;
+        if (fate != Fate.ON_ONE_HOST) return fate == Fate.HELD;
         List<Entry> given = hosts.get(secrets.key().letter(letter), credential).filter(DropFormat::isLetter).stream()
                 .toList();
         return !given.isEmpty()

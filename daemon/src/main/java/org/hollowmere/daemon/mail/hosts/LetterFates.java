@@ -25,8 +25,6 @@ record LetterFates(HostCalls hosts, DropKey drop, byte[] credential) {
         HELD,
         /** The same, of only one. */
         ON_ONE_HOST,
-        /** The same, and the others lack it and tell of no break since its time. So it has had no receipt. */
-        UNCONFIRMED,
         ACKNOWLEDGED,
         DISCARDED,
         /** Two hosts have nothing of it. If one of them lies, the third may have. */
@@ -36,11 +34,7 @@ record LetterFates(HostCalls hosts, DropKey drop, byte[] credential) {
         /** All the hosts have nothing of it, and may have lost it. */
         GONE,
         /** One host calls it erased, and has not shown that. */
-        UNSURE;
-
-        boolean isOnOneHost() {
-            return this == ON_ONE_HOST || this == UNCONFIRMED;
-        }
+        UNSURE
     }
 
     /** @param settled those that their senders have given up by now. For these it waits for the third host, if that can tell more. */
@@ -68,14 +62,12 @@ record LetterFates(HostCalls hosts, DropKey drop, byte[] credential) {
             Set<Address> claimants =
                     receipts.where(i, it -> it.version() > 0).standings().keySet();
             int holders = receipts.where(i, it -> it.version() == 0).standings().size();
-            boolean isUnbroken = lastBreak < 1000 * letter.began();
             Fate fate;
             if (receipts.deleted(i).assurance().isAtLeast(Assurance.CONFIRMED)) fate = Fate.ACKNOWLEDGED;
             else if (!claimants.isEmpty()) fate = holders > 1 ? Fate.HELD : Fate.UNSURE;
-            else if (holders > 1) fate = Fate.HELD;
-            else if (holders > 0) fate = isOfAll && isUnbroken ? Fate.UNCONFIRMED : Fate.ON_ONE_HOST;
+            else if (holders > 0) fate = holders > 1 ? Fate.HELD : Fate.ON_ONE_HOST;
             else if (!isOfAll) fate = Fate.ABSENT;
-            else fate = isUnbroken ? Fate.NEVER_STORED : Fate.GONE;
+            else fate = lastBreak < 1000 * letter.began() ? Fate.NEVER_STORED : Fate.GONE;
             fates.put(letter, fate);
             if (fate != Fate.ACKNOWLEDGED)
                 claimants.forEach(host ->
