@@ -23,6 +23,15 @@ def _whole(name: str, t: float, router: int, site: str = "site", reader: str | N
     }
 
 
+def _as_denials_begin(asked: float, conn: int = 7, search_ends: float = 8) -> list[Line]:
+    timed_out = dict(ok=False, error="timeout")
+    return [
+        _lookup(6, "offline", "offline", ok=False, error="not_found"),
+        _lookup(search_ends, "club", "club", conn=7, asked=1, **timed_out),
+        _lookup(max(asked, search_ends), "club", "club", conn=conn, asked=asked, **timed_out),
+    ]
+
+
 SAMPLE = Sample(
     {
         "loaded": line("loaded", 0, routers=12, slots=[10, 11]),
@@ -58,9 +67,16 @@ SAMPLE = Sample(
         ("R78 outsider-answered", {"refused": dict(ok=True, error=None)}),
         ("R78 outsider-answered", [_lookup(5, "club", "club")]),
         ("R78 outsider-not-told-not-found", {"refused": dict(error="timeout")}),
+        ("R78 outsider-not-told-not-found", _as_denials_begin(asked=8.5)),
+        ("R78 outsider-not-told-not-found", _as_denials_begin(asked=7, conn=8)),
+        ("R78 outsider-not-told-not-found", _as_denials_begin(asked=12, search_ends=20)),
         ("R78 revoked-stream-stays-open", {"closed": dict(t=33)}),
     ],
-    [[_lookup(50, slot=1, version=3)], [send(99.9, "x/0", "site", site="site"), fail(117, "x/0")]],
+    [
+        [_lookup(50, slot=1, version=3)],
+        [send(99.9, "x/0", "site", site="site"), fail(117, "x/0")],
+        _as_denials_begin(asked=7),
+    ],
 )
 
 
