@@ -4,19 +4,30 @@ Written by `scripts/journal-index`.
 
 ## Open
 
+- [A mail file can keep an acknowledged message's text in its resend](acked-text-stays-in-the-file.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
+- [A letter that stayed only for a repeat leaves a false `gap` when it expires](false-gap-after-acked-letter.md)
+- [A break that a fast clock has dated moves on with each host that catches up](fast-clock-moves-a-break.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
+- [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
+- [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
+- [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
+- [One story shows an acknowledged letter again after the disks have filled](letter-comes-again-at-full-hosts.md)
+- [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
+- [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
+- [A failed letter that only one host had room for can come again after its ack](lone-letter-escapes-its-ack.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
-- [Nine of 20,000 stories of hosted mail fail, one by a loss](nine-mail-stories-fail.md)
+- [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
+- [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
 - [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
@@ -30,10 +41,11 @@ Written by `scripts/journal-index`.
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
 - [A large database, very many streams or many stuck readers cause stalls](stalls-under-large-loads.md)
+- [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
 - [Strangers who pay can fill their part of a drop, and delay a host's long answers](strangers-fill-a-drop.md)
+- [When most relays suddenly become 2 s slower, a few messages time out](sudden-delay-times-out-messages.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
-- [Three ways to lose confirmed mail are known only from reading](three-losses-by-reading.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
@@ -79,11 +91,13 @@ Written by `scripts/journal-index`.
 - [An ack erased a repeat whose original had not been pinned](ack-erases-an-unpinned-repeat.md)
 - [An old ack that failed hid its messages from that connection](ack-needs-all-hosts-after-an-upgrade.md)
 - [The ack of a message that had expired or been taken back left its resend to be shown](ack-of-a-gone-copy-leaves-its-resend.md)
+- [At the router that had taken a message back, its ack did not cover those before it](ack-of-taken-back-mail-covers-nothing.md)
 - [One peer could fill the heap with records of ACKs](ack-records-fill-the-heap.md)
 - [After a restart a resend took the place of a message that had been shown, and outlived its ack](ack-spares-a-shown-message.md)
 - [An ack under a reader's label was ignored if only another router had shown the message](ack-under-readers-label-is-ignored.md)
 - [The key of an acknowledged message was forgotten while its letter had others left](acked-key-forgotten-after-restart.md)
 - [Mail that was acknowledged at another router was shown from the cache](acked-mail-shown-from-cache.md)
+- [After an interrupted move, an acknowledged message's resend was shown with no data](acked-tip-comes-again-empty.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
 - [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
 - [`adopt` said nothing when it kept a removed host, or left out an added one](adopt-drops-hosts.md)
@@ -99,6 +113,7 @@ Written by `scripts/journal-index`.
 - [A cleaned animation kept what had been erased from it](animation-keeps-erased-pixels.md)
 - [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
 - [An answer on a stream that the peer had closed timed out, minutes after any fault](answer-on-a-closed-stream-times-out.md)
+- [An answer was shown after its ack, if another router had erased it first](answer-shown-after-its-ack.md)
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Every user of the machine could use SOCKS and SAM](any-user-could-use-the-proxy.md)
 - [The audit blamed a router for the time in which it was frozen](audit-counts-frozen-time.md)
@@ -134,6 +149,7 @@ Written by `scripts/journal-index`.
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
 - [A key that had been started could be cancelled](cancel-after-start-lifts-the-guard.md)
 - [Cancelling a key of bac96f4a made its seat look vacant](cancel-forgets-healthy-host.md)
+- [A web page's 105 became 10 to the 5th, and the reverse](cancelled-superscript-changes-a-number.md)
 - [After Cancel, a tip that had arrived was called unsent](cancelled-tip-called-unsent.md)
 - [Three lying floodfills captured a router's table for good](captured-table.md)
 - [A contact card could also be the far end of a source's tunnel](card-as-far-end.md)
@@ -150,6 +166,7 @@ Written by `scripts/journal-index`.
 - [The checker dated a pause from before the router had stopped](checker-dates-a-pause-early.md)
 - [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
 - [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
+- [A host that was stopped logged that it could not use its mail](clean-stop-blames-the-disk.md)
 - [A file that was called cleaned still named the source](cleaned-file-names-source.md)
 - [A cleaned web page joined separate figures into one](cleaned-page-joins-numbers.md)
 - [A cleaned web page or drawing kept what its owner could not see](cleaned-page-keeps-hidden-text.md)
@@ -170,8 +187,11 @@ Written by `scripts/journal-index`.
 - [After a restore, a discarded message was called received](copied-history-gives-false-receipt.md)
 - [Copies of mail could take the room that acknowledging it needs](copies-take-the-room-for-acks.md)
 - [Text behind a picture leaves without a question](covered-text-is-not-found.md)
+- [Short messages overdrew a reader's credit by far more than 2 MiB](credit-overrun-by-short-messages.md)
+- [A cropped picture in an OpenDocument file showed another piece after cleaning](cropped-picture-moves.md)
 - [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
 - [A host that heard of a removal just after a tip's date had the other erase it too](cut-off-host-erases-a-waiting-tip.md)
+- [A cell's unseen line passed if its letters were large](cut-off-line-is-missed.md)
 - [Four small faults of the daemon](daemon-small-things.md)
 - [A host with one damaged bit said that it had caught up, and the good copy was then removed](damaged-host-caught-up.md)
 - [One flipped bit on one of two hosts had the other erase its sound copy of a tip](damaged-host-erases-the-sound-copy.md)
@@ -183,6 +203,7 @@ Written by `scripts/journal-index`.
 - [One flipped bit in SQLite's own structures locked a desk, or hid intact letters](damaged-page-locks-desk.md)
 - [A damaged row number makes a host erase two letters, or never catch up](damaged-row-number.md)
 - [Damage beside an item, in a host's database, went unnoticed](damaged-rows-unnoticed.md)
+- [A mailbox stayed offline after its damaged spool had been replaced](damaged-spool-is-not-watched.md)
 - [One flipped bit kept a host from listing or from catching up, or erased a sound letter](damaged-tombstone-stops-host.md)
 - [A datagram was lost, with no fault, if it met the end of its idle stream](datagram-lost-to-idle-close.md)
 - [A datagram was lost, with no fault, if both sides spoke after a silence](datagram-lost-when-peer-leaves-stream.md)
@@ -197,6 +218,7 @@ Written by `scripts/journal-index`.
 - [A dead slot that owed only receipts kept a sender from the live one](dead-slot-blocks-the-live-one.md)
 - [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
 - [Deleting a mailbox at one router left its drop shut at another](delete-at-old-router-shuts-drop.md)
+- [`delete_mailbox` brought back acknowledged mail](delete-brings-back-acked-mail.md)
 - [`delete_mailbox` succeeded though another router had stored mail](delete-trusts-a-stale-cache.md)
 - [A deleted clause kept its number](deleted-clause-shifts-numbers.md)
 - [A deleted footnote arrived in a cleaned document](deleted-footnote-arrives.md)
@@ -207,6 +229,7 @@ Written by `scripts/journal-index`.
 - [Accepting a deleted row changed the sums below it](deleted-row-changes-sums.md)
 - [Acknowledged mail and deleted records stayed in the database file](deleted-rows-stay-on-disk.md)
 - [A deleted thread's unsent files came back](deleted-thread-keeps-unsent-files.md)
+- [With no fault, a source was told that the order of their only reply is unknown](deleted-thread-restarts-reply-numbers.md)
 - [Delivered messages stayed in memory](delivered-messages-kept.md)
 - [A reader of a loading mailbox got `in_use` if a later one came and left](departed-reader-keeps-out-an-earlier.md)
 - [A desk was cut off for good from new hosts or new routers](desk-cut-off.md)
@@ -243,6 +266,7 @@ Written by `scripts/journal-index`.
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
 - [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
 - [An empty list in the configuration file kept the router from starting](empty-list-stops-the-router.md)
+- [An empty mailbox moved to a revoked token, and then refused all mail](empty-mailbox-moves-to-revoked-token.md)
 - [A mailbox that started empty in place of a lost file did not tell its reader](empty-mailbox-tells-nobody.md)
 - [An upload through SOCKS or SAM was reset as it ended](end-of-upload-refused.md)
 - [An ended stream answered ahead of all others](ended-stream-flood.md)
@@ -251,6 +275,7 @@ Written by `scripts/journal-index`.
 - [Enter on a checkbox erased a reply, or sent an unfinished message](enter-presses-first-button.md)
 - [The epoch missed losses, invented others, and obeyed one host](epoch.md)
 - [A second, equal message was said to be sent, and never was](equal-tip-never-sent.md)
+- [A run that had erased an expired letter hid its resend until it was restarted](erased-letter-hides-its-resend.md)
 - [An erased message was written to the disk again](erased-message-comes-back.md)
 - [A newcomer's deletion under an expired roster was never carried out](erasure-under-expired-roster-is-dropped.md)
 - [Events came before the reply to `open`](events-before-open.md)
@@ -269,6 +294,8 @@ Written by `scripts/journal-index`.
 - [A deletion was called erased though its scrub had failed](failed-scrub-called-erased.md)
 - [A router whose start had failed could go on writing, without its lock](failed-start-goes-on-writing.md)
 - [A tip with files and one receipt was shown twice after another upload had failed](failed-upload-doubles-a-tip.md)
+- [A source's command that failed left the network right after its last call](failed-visit-ends-at-once.md)
+- [A desk said that the hosts had erased an overdue tip which one of them could not erase](failed-write-passes-for-erased.md)
 - [Sources were told untrue things about what the hosts had](false-absence.md)
 - [One floodfill could silence the alarm for stolen keys](false-claim-hides-a-thief.md)
 - [A letter after a long suspend was shown with a gap that was none](false-gap-after-a-suspend.md)
@@ -282,6 +309,7 @@ Written by `scripts/journal-index`.
 - [Sources were warned of a loss when hosts had restarted one at a time, or not at all](false-warning-to-sources.md)
 - [Duplicated hosts confirmed the removal of a journalist, who could then read new tips](fenced-host-confirms-a-removal.md)
 - [A popular address can have too few cache nodes](few-cache-nodes.md)
+- [Among three to five relays, a hop refused builds with most of its room free](few-relays-refuse-with-room-to-spare.md)
 - [With half of a network up but under six relays, a restarted destination was never reached](few-relays.md)
 - [Fields of a cleaned document arrived empty](fields-arrive-empty.md)
 - [A file was split between two machines, and whole on neither](file-is-lost-between-two-machines.md)
@@ -313,8 +341,10 @@ Written by `scripts/journal-index`.
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
 - [A token that a full disk had refused was never saved](full-disk-forgets-a-hosted-mailbox.md)
+- [Acknowledged mail came again while the hosts could write nothing](full-disk-hides-a-tombstone.md)
 - [Full hosts refused the release that would have made room](full-disks-refuse-the-release.md)
 - [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
+- [A full host never copied a removal, and went on admitting that journalist](full-host-misses-a-removal.md)
 - [A full host that had restarted kept expired mail, and so never caught up](full-host-never-expires.md)
 - [One host that was full or down kept a deleted thread's files on all three](full-host-never-frees-deleted-files.md)
 - [A host that was full when a tip was fetched kept it for good](full-host-never-hears-of-a-fetch.md)
@@ -323,6 +353,7 @@ Written by `scripts/journal-index`.
 - [Hosts that could not write could not be read](full-hosts-unread.md)
 - [A peer list that was dated in the future never expired](future-peer-list.md)
 - [Fuzzing started from one input of each corpus](fuzzing-started-from-one-input.md)
+- [The chat did not tell of a lost message if the next post was discarded](gap-is-dropped-with-its-post.md)
 - [A gap was not told if only a repeat followed it](gap-is-lost-behind-a-repeat.md)
 - [Garbage filled the larger heap](garbage-fills-heap.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
@@ -332,6 +363,7 @@ Written by `scripts/journal-index`.
 - [A desk showed a guessed order of tips as though it were known](guessed-order-shown-as-known.md)
 - [The guide's steps for moving three hosts needed six](guide-exceeds-host-limit.md)
 - [Guides and packages did not do what they said](guides-and-packages.md)
+- [Half of a recording passed for a whole one](half-a-recording-passes.md)
 - [A SAM client that shut its output and read late lost commands](half-closed-sam-client-loses-replies.md)
 - [One visitor could close a site, and a site could hold its visitor](half-closed-streams.md)
 - [A half-closed upload to a slow but steady reader was reset after five minutes](half-closed-upload-reset.md)
@@ -342,11 +374,13 @@ Written by `scripts/journal-index`.
 - [Refusals and junk drove a router to new guards](herding-to-new-guards.md)
 - [Three seconds without a line failed uploads to healthy slots](hiccup-fails-uploads-to-slots.md)
 - [Hidden content and unknown files left after a note, or none](hidden-content-leaves-unasked.md)
+- [A source was told that a present journalist is not one](hidden-hiring-passes-for-a-removal.md)
 - [A hidden router that listened on one address kept the well-known port](hidden-router-on-the-known-port.md)
 - [Slow messages kept long ones out](hoarded-receive-memory.md)
 - [Among a dozen relays, a holder of backups was also a far end](holder-as-far-end-among-few.md)
 - [The holders of a router's backups were the far ends of its tunnels](holder-as-far-end.md)
 - [A holder of backups that became a guard was counted twice](holder-counted-twice.md)
+- [A conflict over a host hid that a removal had missed a journalist](host-conflict-hides-failed-removal.md)
 - [One failed look at a file made a host disown it for good](host-disowns-intact-file.md)
 - [A new host's key could put a removal into effect before the mail was copied](host-key-gives-roster-away.md)
 - [A host whose key had left the administrator's folder lost its number to the next](host-number-used-again.md)
@@ -367,11 +401,16 @@ Written by `scripts/journal-index`.
 - [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)
 - [Interrupting one thread closed the Java client for all](interrupt-closes-client.md)
 - [An interrupt left copies of deleted records in a journal](interrupt-stops-erasure.md)
+- [A move that was resumed lost keyed mail to its resends](interrupted-move-erases-unacked-mail.md)
 - [A client with only IPv6 was ready, and could not send](ipv6-client-false-ready.md)
+- [Of two recordings that were joined end to end, the second kept its tags or lost its sharpness](joined-recordings-change.md)
 - [Deleted rows stayed on the disk if the database was a symbolic link](journal-of-a-linked-file.md)
+- [A damaged JPEG 2000 picture held the cleaner](jpeg-2000-holds-the-cleaner.md)
+- [The slots' judge failed a lookup that had joined an earlier search](judge-forgets-a-shared-search.md)
 - [One junk letter stopped every desk for minutes](junk-stalls-desks.md)
 - [A kept reply was dropped in silence](kept-reply-dropped.md)
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
+- [A key that came both by address and by drop lasted only eight days](key-through-drop-lasts-eight-days.md)
 - [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
 - [`keys delete` promised to keep mail, and lost what hosts had](keys-delete-loses-hosted-mail.md)
 - [`keys delete` zeroed linked copies of the key](keys-delete-zeroes-links.md)
@@ -398,6 +437,7 @@ Written by `scripts/journal-index`.
 - [A removal that is published late can hide a loss on a host that a spare folder added](late-published-removal-hides-a-loss.md)
 - [A thread that was starred after the question was erased](late-star.md)
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
+- [After a break, a second machine with a host's key ousted the first, and never served](later-twin-never-serves.md)
 - [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [Someone who had left a group went on getting its messages](leaver-stays-in-the-group.md)
@@ -406,6 +446,7 @@ Written by `scripts/journal-index`.
 - [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
+- [A sum that used a name for another file's cell arrived as #NAME?](linked-name-becomes-an-error.md)
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
 - [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
 - [Honest applications, within every limit, exhausted the router's heap](local-buffers.md)
@@ -446,6 +487,7 @@ Written by `scripts/journal-index`.
 - [A session init could name two prekeys](mixed-prekey-ids.md)
 - [Another router's compaction could erase old mail as it moved](move-falls-below-the-floor.md)
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
+- [A router that was running did not load the keys that a move brought](moved-keys-are-not-loaded.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
 - [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
@@ -461,6 +503,7 @@ Written by `scripts/journal-index`.
 - [One address could push newcomers out of a full table of links](newcomers-evicted-first.md)
 - [A sender was sent to a dead run, though a floodfill had answered with the new one](newer-record-thrown-away.md)
 - [The newest reply was shown before older ones](newest-reply-shown-first.md)
+- [Nine of 20,000 stories of hosted mail failed, one by a loss](nine-mail-stories-fail.md)
 - [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
 - [On starved cores, an address that was online was `not_found`](not-found-on-starved-cores.md)
@@ -471,6 +514,7 @@ Written by `scripts/journal-index`.
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
 - [A message to a slot failed with `timeout` before it was sent](old-doubt-fails-a-message-unsent.md)
 - [An old export, imported under another name, let a revoked reader back in](old-export-readmits-a-revoked-reader.md)
+- [An invitation that an old folder made after a removal still believed a roster from before it](old-folder-invitation-names-leaver.md)
 - [A backup of the folder could not oust a seized host](old-folder-keeps-seized-host.md)
 - [An old copy of the operator's folder replaced a host without copying from it](old-folder-leaves-holder-uncopied.md)
 - [The old program ran an upgraded host as an empty one](old-host-accepts-converted-store.md)
@@ -497,6 +541,8 @@ Written by `scripts/journal-index`.
 - [An open behind a deletion was planned before it](open-overtakes-a-deletion.md)
 - [An open behind a deletion was not told in time that the hosts are down](open-waits-behind-a-deletion.md)
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
+- [New checks held back or questioned four harmless kinds of file](ordinary-files-now-refused.md)
+- [A picture in the unseen branch of a Word field appeared in the copy](other-branch-shows-its-picture.md)
 - [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
 - [Each outage showed an unlisted router to two more relays](outages-add-up.md)
@@ -505,6 +551,7 @@ Written by `scripts/journal-index`.
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
 - [A router took its own answers for proof that its line worked](own-answers-hide-a-dead-line.md)
 - [An unconfirmed tip that a journalist had deleted could not be sent again](page-cannot-resend-a-deleted-tip.md)
+- [A web page in a Windows encoding lost its minus signs, its currencies or all its words](page-loses-its-signs.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
 - [A web page's hidden or struck words arrived as plain ones](page-style-hides-words.md)
 - [`newsroom page` printed an invitation to removed hosts](page-with-old-invitation.md)
@@ -523,6 +570,7 @@ Written by `scripts/journal-index`.
 - [`ping` failed while every slot stood aside](ping-fails-while-a-server-is-down.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
+- [While a host was silent, a resend took the place of a letter that had been shown](pinned-letter-counts-as-gone.md)
 - [A flood could end some streams before they could pay](places-taken-without-notice.md)
 - [A cleaned page split a figure, and ordinary pages were held back](plain-pages-are-refused-or-changed.md)
 - [A PNG with a negative length kept its cleaner busy for half an hour](png-chunk-of-no-bytes.md)
@@ -533,9 +581,11 @@ Written by `scripts/journal-index`.
 - [A host with an old disk can release a held-back tip to a removed journalist](provisional-tip-released.md)
 - [A tip becomes provisional without the warning](provisional-without-warning.md)
 - [`publish` failed just after an only host had restarted, and advised `--abandon`](publish-fails-after-only-host-restarts.md)
+- [publish said that two empty hosts were catching up, which they never could](publish-succeeds-on-closed-newsroom.md)
 - [`publish` gave a removal to hosts that could not vouch for their roster](publish-through-stale-hosts.md)
 - [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](publish.md)
 - [A flood could end streams by pulsing the price of a place](pulsed-price.md)
+- [Two commands that waited out the same visit began together](queued-visits-start-together.md)
 - [A minority that answered first set the clock for a moment](quick-liars-set-the-clock.md)
 - [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
@@ -551,6 +601,7 @@ Written by `scripts/journal-index`.
 - [`desk recover` said that it had every tip, and left one in the former desk](recover-leaves-tip-in-old-backup.md)
 - [`desk recover` did not name a reply whose tip had expired](recover-omits-reply-of-expired-tip.md)
 - [`desk recover` did not name a tip that a thief had deleted](recover-omits-tip-deleted-by-thief.md)
+- [desk recover did not name a thread whose file only the removed desk had](recover-overlooks-files.md)
 - [`desk recover` did not retry what an earlier version had passed over](recover-skips-earlier-items.md)
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
@@ -586,15 +637,19 @@ Written by `scripts/journal-index`.
 - [With a full quota, an old list of members that came again removed a member for good](repeated-list-removes-a-member.md)
 - [A repeated `mail-hosts replace` forgets the first key, which still works](repeated-replace-hides-a-live-key.md)
 - [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
+- [Replacing a mail host could stop a tenant's router](replacement-crashes-tenants-router.md)
 - [A replayed link initiation delivered frames twice](replayed-refused-zero-rtt.md)
 - [While one host was down, a reply with a file kept all replies from being deleted](replies-cannot-be-deleted-while-a-host-is-down.md)
 - [A reply did not always bear its request's id](reply-changes-the-id.md)
 - [`tip replies --to` saved two files under one name](reply-files-share-a-name.md)
+- [A reply took the number of a colleague's confirmed one, though two hosts answered by then](reply-is-numbered-on-one-hosts-word.md)
 - [A reply was shown before a colleague's earlier one, which the source had answered and deleted](reply-precedes-a-deleted-one.md)
 - [A reply that was sent was reported as failed](reply-reported-as-failed.md)
+- [A page that lacked a parcel hid earlier runs' mail until the next connection](reread-page-skips-earlier-mail.md)
 - [The resend of a message that the hosts had lost was confirmed, and not stored](resend-after-a-loss-is-swallowed.md)
 - [A resend to a drop was erased, and its original expired first](resend-expires-before-its-until.md)
 - [A file that was sent again could never be finished](resend-fills-the-mailbox.md)
+- [A reader that was behind was shown the resend of what another had acknowledged](resend-shown-after-ack-elsewhere.md)
 - [Twelve datagrams a second kept long messages out](reservations-held-by-waiting.md)
 - [A reset could cross a byte stream as a clean end](reset-as-clean-end.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
@@ -620,6 +675,7 @@ Written by `scripts/journal-index`.
 - [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
 - [An old mail file with a damaged schema was taken for a later version's](salvage-refuses-damaged-schema.md)
 - [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](salvaged-file-never-copied.md)
+- [Mail that was lost with a spool left no sign](salvaged-spool-loses-mail-silently.md)
 - [A SAM client that wrote without a pause silenced its router](sam-client-keeps-the-thread.md)
 - [A SAM session that closed during a name lookup dropped what was written](sam-close-during-lookup.md)
 - [A SAM client that was run again was refused, since its old session still had the place](sam-closing-session-holds-place.md)
@@ -636,6 +692,7 @@ Written by `scripts/journal-index`.
 - [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
 - [A second founding hid the loss of every disk](second-founding-hides-a-loss.md)
 - [A member who missed a removal went on writing to the removed one](second-machine-swallows-a-removal.md)
+- [Migrating the hosts' roster gave a seized host its seat back](second-migrate-reseats-seized-host.md)
 - [After a move was taken back, the next one renamed a reader's stream](second-move-renames-a-label.md)
 - [A mail file from before a move to hosts can bring back acknowledged mail](second-move-repeats-mail.md)
 - [A second tab made an upload fail](second-tab-fails-upload.md)
@@ -657,15 +714,19 @@ Written by `scripts/journal-index`.
 - [Questions for short ids could keep a router on a wide line hashing](short-ids-cost-the-answerer.md)
 - [On a congested network, a router reset visits through SOCKS and SAM](shorter-frame-resets-visit.md)
 - [After the retention was shortened, a newcomer's desk let the hosts erase an unread tip](shorter-retention-releases-unread-tip.md)
+- [A copy that was shown without a pin came again once its resend had won](shown-copy-loses-the-election.md)
+- [A signature line kept its signer's e-mail address, which no page shows](signature-line-names-its-signer.md)
 - [Four guards that forwarded nothing stopped a router for good](silent-guards.md)
 - [`publish` dropped a silent host that had the last copy of confirmed mail](silent-host-dropped.md)
 - [A silent SAM stream ended as if complete when its router died early](silent-stream-ends-cleanly.md)
 - [A router that was sent a packet did not always count as a witness](silent-witnesses.md)
 - [A sleeping router crashed when an upload had taken another destination's tunnels](sleeper-crashes-at-tunnel-limit.md)
+- [A reader at a router that sleeps was not shown what another router stored](sleeper-never-sees-direct-mail.md)
 - [On a device that sleeps, `open` waited for an earlier reader's ack](sleeping-open-waits-behind-an-ack.md)
 - [A presentation with a table was held back](slide-with-table-is-refused.md)
 - [A slot whose web server was down refused its share of the visitors](slot-answers-for-a-dead-server.md)
 - [Slow answers could confirm a time that was over 3 s off](slow-answers-confirm-a-wrong-time.md)
+- [A mailbox that was found damaged while online stayed offline after a restore](slow-check-ignores-restored-file.md)
 - [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
 - [A new network took 40 s to form](slow-forming.md)
 - [On a line of 150 kbit/s a desk kept no byte of a file](slow-line-fetches-no-file.md)
@@ -674,9 +735,11 @@ Written by `scripts/journal-index`.
 - [A stall that follows another could still draw a guard](slow-link-hides-a-stall.md)
 - [The router hung up on a slow reader](slow-reader-hung-up-on.md)
 - [One slow relay kept a small network from the time](slow-relay-stops-the-clock.md)
+- [Among slow but idle relays, senders waited for 25 s or were refused](slow-relays-trip-the-breaker.md)
 - [A source or desk that is short of CPU gives up, with a false reason](slow-router-called-failed.md)
 - [A site on a slow line reset downloads that began together](slow-site-resets-its-downloads.md)
 - [An upload to a slow but steady reader was reset after five minutes](slow-upload-reset.md)
+- [A slow visitor's downloads were reset while a fast one used the same site](slow-visitor-is-reset.md)
 - [Small holes that a peer could use](small-holes.md)
 - [Six small faults that testers had only read](small-leads-of-the-clients.md)
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
@@ -690,10 +753,12 @@ Written by `scripts/journal-index`.
 - [After an upgrade, a spare folder undid an earlier removal for good](spare-undoes-unlisted-removal.md)
 - [A host that a spare folder had added hid the loss of confirmed tips](spares-host-hides-a-loss.md)
 - [A spool that no longer fitted on the disk kept its mailbox from being read](spool-locks-a-full-mailbox.md)
+- [One short message in a spool kept all mail from being read on a full disk](spool-locks-mail-on-a-full-disk.md)
 - [A sound database could be reported as damaged](sqlite-error-is-not-damage.md)
 - [Whoever knew a `.b32.i2p` name could keep its application from starting](squatted-alias.md)
 - [A router showed a failed message that another had long since found absent](stale-closing-admits-a-failed-message.md)
 - [Beside "Sent", the page showed a count that lacked that tip](stale-count-beside-receipt.md)
+- [A sweep erased records that another router's mail needed, and so lost a resend](stale-sweep-loses-a-resend.md)
 - [After a stall, a source could call although a far end had seen it start](stall-hides-a-far-end.md)
 - [A recipient that took nothing jammed a tunnel for all others](stalled-recipient-jams-tunnel.md)
 - [An uplink that stalled made an unlisted router draw new guards](stalled-uplink-draws-guards.md)
@@ -729,21 +794,25 @@ Written by `scripts/journal-index`.
 - [After a suspend, outcomes came late and messages were handed over late](suspend-and-outcomes.md)
 - [Warnings of a stolen desk, and of tips that could not be opened, were swallowed](swallowed-warnings.md)
 - [Gateways that swallowed datagrams kept their tunnels for a minute](swallowing-gateways.md)
+- [A sweep erased the key of a resend that another router had stored](sweep-erases-key-of-waiting-resend.md)
 - [One address could keep sources from starting](sync-floods.md)
 - [A test's virtual clock ran on while the kernel still held its bytes](test-clock-outran-the-kernel.md)
 - [Three tests believed that they held a mailbox's loading up](test-held-no-loader.md)
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
+- [With `--testnet`, the source's pages joined an invitation's public routers with their waits off](testnet-page-joins-public-routers.md)
 - [`--testnet` switched safeguards off on a real network too](testnet-was-consent.md)
 - [A stranger's text drew a row that was exactly a contact's message](text-poses-as-a-contact.md)
 - [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
 - [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
+- [Three ways to lose confirmed mail were known only from reading](three-losses-by-reading.md)
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
 - [`tip send` runs out of memory with a file of a few megabytes](tip-runs-out-of-heap.md)
 - [`tip send` can go on without consent, if a host comes back just after its warning](tip-sent-without-consent.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
+- [Digits of full size at the top of their line were raised in a page's copy](top-aligned-digits-are-raised.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)
 - [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
@@ -755,6 +824,7 @@ Written by `scripts/journal-index`.
 - [An ack erased another router's stream with the same label](twins-labels-collide.md)
 - [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
 - [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
+- [With two mail hosts gone for good, the hints went in a circle](two-gone-mail-hosts-cannot-be-replaced.md)
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
 - [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
 - [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
@@ -765,11 +835,15 @@ Written by `scripts/journal-index`.
 - [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
 - [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
 - [A keyed message that was shown while the hosts were full could come again after its ack](unpinned-copy-comes-again.md)
+- [A reader at a router that does not publish was not shown what another router stored](unpublished-reader-never-sees-mail.md)
 - [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
 - [`desk delete` erased a tip that nobody had seen](unseen-tip-deleted.md)
 - [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
 - [More words that no page shows left without a question](unseen-words-go-unasked.md)
+- [A Word variable, and a cell's line below its row, went with no question](unseen-words-pass.md)
 - [A message that had never left "may or may not have arrived"](unsent-message-may-have-arrived.md)
+- [A header that no page shows went with no question](unshown-header-goes-unasked.md)
+- [An unshown header went unasked behind a frame, or if it was a picture](unshown-header-still-passes.md)
 - [A key that was never started ousted a healthy host](unused-replacement-key.md)
 - [A member who had left and come back was dropped by the upgrade](upgrade-drops-a-returned-member.md)
 - [No plan upgraded a released newsroom under kills](upgrade-had-no-plan.md)
@@ -786,10 +860,12 @@ Written by `scripts/journal-index`.
 - [A visitor's router behaved as a server](visitor-was-no-client.md)
 - [Only advice kept a source's next visit away from those who saw the last](visits-follow-too-closely.md)
 - [A suspend of the machine excused failures that had nothing to do with it](void-run-hides-failures.md)
+- [An old ack that waited for the hosts erased a new answer with its label](waiting-ack-erases-a-new-answer.md)
 - [One application's requests could fill its router's heap](waiting-requests-fill-the-heap.md)
 - [A laptop that woke took far ends for guards](waking-laptop-dials-far-ends.md)
 - [`tip send` advised coming back later, and sent at once](warning-too-late.md)
 - [A relay that only watched learnt which published address writes to which](watching-endpoint.md)
+- [A WAV file of unstated length still carried a name as sound](wav-keeps-other-tags.md)
 - [A link to the web in a cleaned document could name the source](web-links-name-source.md)
 - [A WebP with too few pixels was filled up with invented ones, slowly](webp-decoded-past-its-end.md)
 - [One lying gateway held back what was sent to a slow application](window-counts-the-application.md)

@@ -1,6 +1,6 @@
 # No commit has had every plan of the harness
 
-    Findings: K83
+    Findings: K83, K84
     Status: open
     Test: verify/harness/run
     Found by: a model reviewing the journal, at bac96f4a
@@ -11,3 +11,6 @@ The check before `bac96f4a` left out 19 of the router's 22 usual plans, nearly a
 [The lists of promises](../../verify/promises) mark over 30 rows that no plan checks, among them R73, R74 and T67 to T69.
 
 **To do.** Run every plan on one commit, with cores to spare. This is a gap in the checks, so no test can show it.
+
+**Nine open bugs still have no test that is expected to fail** (K84). Most have been seen only on real processes, and not on every run:
+[bridged-messages-time-out](bridged-messages-time-out.md), [collapse-on-full-cores](collapse-on-full-cores.md), [goodput-falls-as-a-surge-begins](goodput-falls-as-a-surge-begins.md), [letter-comes-again-at-full-hosts](letter-comes-again-at-full-hosts.md), [narrow-line-resets-parallel-downloads](narrow-line-resets-parallel-downloads.md), [seen-once](seen-once.md), [siege-fails-the-honest-user](siege-fails-the-honest-user.md), [starved-relay-answers-builds-late](starved-relay-answers-builds-late.md), [what-no-default-can-guard](what-no-default-can-guard.md).

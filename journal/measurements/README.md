@@ -7,6 +7,7 @@ Written by `scripts/journal-index`.
 - [`50aeddb2` against two earlier releases, Tor and i2pd](against-releases-and-peers.md)
 - [One busy machine](busy-machine.md)
 - [What real lines and the calm search found](calm-search.md)
+- [What the fixes after `bac96f4a` cost](cost-after-bac96f4a.md)
 - [What the fixes after `557cbaf4` cost](cost-of-the-fixes.md)
 - [The fault search on the merged router](fault-search-after-the-merge.md)
 - [The first working commit](first-working.md)

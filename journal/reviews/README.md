@@ -7,6 +7,7 @@ Written by `scripts/journal-index`.
 - [Existing tests, models and rules that changed since 9300dcf1](changed-tests-after-9300dcf1.md)
 - [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
 - [The tests that changed after ca6302b1](changed-tests-after-ca6302b1.md)
+- [The tests that changed after f14d457b](changed-tests-after-f14d457b.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
 - [Tests changed for a busy address](changed-tests-busy-address.md)
 - [Tests that changed when mat2 was replaced](changed-tests-cleaning.md)
@@ -49,6 +50,7 @@ Written by `scripts/journal-index`.
 - [A third attempt to stop or silence a router](floods-third-attempt.md)
 - [Every guide, followed by a newcomer](guides-followed.md)
 - [Internal reviews of the protocol and the newsroom](internal-reviews.md)
+- [The last check of the promises after `bac96f4a`](last-check-after-bac96f4a.md)
 - [Where the documents promise less than the brief](less-than-the-brief.md)
 - [The newsroom's first checker, and its runs](newsroom-rounds.md)
 - [A second reading of the harness, and of four disputed rows](one-harness-second-reading.md)
@@ -67,6 +69,7 @@ Written by `scripts/journal-index`.
 - [A second reading of the store, its clients and the changed tests](second-reading-of-the-store.md)
 - [What three testers checked at bac96f4a, and their leads](testers-leads-after-bac96f4a.md)
 - [What seven testers and the fuzzer checked after ca6302b1, and their leads](testers-leads-after-ca6302b1.md)
+- [What testers checked after f14d457b, and their leads](testers-leads-after-f14d457b.md)
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
 - [Upgrades from the releases, by hand and by test](upgrades-by-hand.md)
