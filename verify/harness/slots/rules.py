@@ -110,7 +110,7 @@ def only_readers_are_heard(h: SlotsRecord) -> Cases:
 
 def _joins(later: Entry, earlier: Entry) -> bool:
     """A destination's requests for one address share the search that is under way, and its result."""
-    ended = min((earlier.last or earlier).t, earlier.asked + SEARCH_S)
+    ended = min(earlier.t, earlier.asked + SEARCH_S)
     return bool(later.conn == earlier.conn and later.asked < ended)
 
 
@@ -119,7 +119,7 @@ def outsiders_get_nothing(h: SlotsRecord) -> Cases:
     """As for an address that is offline, which floodfills that have only just started do not deny either."""
     sure = min((c.t for c in h.calls["lookup"] if c.to == "offline" and c.error == "not_found"), default=0)
     asks = [c for c in h.calls["lookup"] + h.calls["send"] if c.to == "club" and not c.i]
-    early = [c for c in asks if c.asked < sure]
+    early = [c for c in asks if c.op == "lookup" and c.asked < sure]
     for c in asks:
         out = max(h.revoked.get((c.using, n), NEVER) for n in h.start.slots) if c.using != "club" else -NEVER
         if c.asked > out + RECORD_S and c.ok is not None:

@@ -70,6 +70,14 @@ SAMPLE = Sample(
         ("R78 outsider-not-told-not-found", _as_denials_begin(asked=8.5)),
         ("R78 outsider-not-told-not-found", _as_denials_begin(asked=7, conn=8)),
         ("R78 outsider-not-told-not-found", _as_denials_begin(asked=12, search_ends=20)),
+        (
+            "R78 outsider-not-told-not-found",
+            [
+                send(5, "x/0", "club", site="club"),
+                fail(14, "x/0") | dict(reason="not_found"),
+                *_as_denials_begin(asked=9, conn=1),
+            ],
+        ),
         ("R78 revoked-stream-stays-open", {"closed": dict(t=33)}),
     ],
     [
