@@ -19,7 +19,7 @@ Written by `scripts/journal-index`.
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
-- [One story shows an acknowledged letter again after the disks have filled](letter-comes-again-at-full-hosts.md)
+- [A few stories of hosted mail show an acknowledged message again](letter-comes-again-at-full-hosts.md)
 - [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
 - [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
 - [A failed letter that only one host had room for can come again after its ack](lone-letter-escapes-its-ack.md)

@@ -16,3 +16,6 @@ Giving one neighbour the whole was no faster in the first plan, and would let it
 **Cost.** In such a network, two hostile subnets can reserve all of a relay, as they can among six to eight. It took four.
 
 Most messages of that plan still fail after the deaths, since [destinations on the three relays themselves cannot be reached](three-relays.md).
+
+**It may also starve a light user.** Six real relays of 256 kbit/s shrank to four, under two routers with more destinations than fitted. From 35 s later, another pair delivered nothing for 20 s in four runs of seven, against one of seven at f14d457b.
+No restart was in time with either. So few runs do not settle it. The fix stays, since the old fault broke promise 4 where there was room.

@@ -12,5 +12,5 @@ The check before `bac96f4a` left out 19 of the router's 22 usual plans, nearly a
 
 **To do.** Run every plan on one commit, with cores to spare. This is a gap in the checks, so no test can show it.
 
-**Nine open bugs still have no test that is expected to fail** (K84). Most have been seen only on real processes, and not on every run:
-[bridged-messages-time-out](bridged-messages-time-out.md), [collapse-on-full-cores](collapse-on-full-cores.md), [goodput-falls-as-a-surge-begins](goodput-falls-as-a-surge-begins.md), [letter-comes-again-at-full-hosts](letter-comes-again-at-full-hosts.md), [narrow-line-resets-parallel-downloads](narrow-line-resets-parallel-downloads.md), [seen-once](seen-once.md), [siege-fails-the-honest-user](siege-fails-the-honest-user.md), [starved-relay-answers-builds-late](starved-relay-answers-builds-late.md), [what-no-default-can-guard](what-no-default-can-guard.md).
+**Eight open bugs still have no test that is expected to fail** (K84). Most have been seen only on real processes, and not on every run:
+[bridged-messages-time-out](bridged-messages-time-out.md), [collapse-on-full-cores](collapse-on-full-cores.md), [goodput-falls-as-a-surge-begins](goodput-falls-as-a-surge-begins.md), [narrow-line-resets-parallel-downloads](narrow-line-resets-parallel-downloads.md), [seen-once](seen-once.md), [siege-fails-the-honest-user](siege-fails-the-honest-user.md), [starved-relay-answers-builds-late](starved-relay-answers-builds-late.md), [what-no-default-can-guard](what-no-default-can-guard.md).

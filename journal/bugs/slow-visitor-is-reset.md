@@ -11,6 +11,6 @@ A visitor on 400 kbit/s fetched six files of 500 kB at once, twice. Nine of the 
 
 **Fix.** `SendWindows` keeps that limit for each peer too. In two runs on real processes, none of 24 downloads was reset.
 
-**Cost.** A visitor that has no other connection starts at 256 KiB, so a longer answer can take one or two more round trips on a busy site too. That is by reasoning.
+**Cost.** A visitor that has no other connection starts at 256 KiB, so a longer answer can take one or two more round trips on a busy site too. In one comparison, a distant visitor's 900 kB took a median of 4.3 s, against 3.2.
 
 [A narrower line still resets some](narrow-line-resets-parallel-downloads.md).

@@ -23,3 +23,5 @@ The judge also excuses a deleted tip that comes back, once its tombstone has exp
 | newsroom | the next 2,000 | e9cd27a4 | [6401717](../bugs/fast-clock-moves-a-break.md), open |
 
 All ran before [one change to hosts was taken back](../bugs/later-twin-never-serves.md).
+
+After it, at 2dfcc1c6, `scripts/store-search 7400000 10000` found nothing.

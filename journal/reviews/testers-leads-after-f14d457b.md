@@ -1,6 +1,6 @@
 # What testers checked after f14d457b, and their leads
 
-All were models that wrote none of the code, on real processes. Three tested f14d457b and found 31 bugs. Three then tried the fixes to mail, hosts and files, and found nine more, four of them caused by those fixes.
+All were models that wrote none of the code, on real processes. Three tested f14d457b and found 31 bugs. Three then tried the fixes to mail, hosts and files, and found nine more, four of them caused by those fixes. One tried those to the core, and has only leads.
 [Earlier leads](testers-leads-after-ca6302b1.md) stand unless a bug's entry says otherwise.
 
 ## What held
@@ -13,7 +13,7 @@ All were models that wrote none of the code, on real processes. Three tested f14
 
 ## Leads
 
-By reading, unless a row says that it was seen. None has been followed up.
+By reading, unless a row says that it was seen. None has been traced.
 
 | area | lead |
 | --- | --- |
@@ -26,3 +26,5 @@ By reading, unless a row says that it was seen. None has been followed up.
 | | Seen once: with the later of two twins stopped, the earlier was still ousted after 150 s. Seen: a second `migrate` undoes an old version's unpublished `remove-host` |
 | upgrades | Seen once: after a `replace-host`, the desks and `tip` of bac96f4a are refused |
 | downloads | Seen once each: resets after a gap of 30 s with a new NAT mapping, and just after a site's line fell to a quarter |
+| | Seen in two tries of six since the limit for each peer: a page beside the visitor's own downloads took 23 to 32 s, against 8 |
+| few relays | [The larger quota may starve a light user](../bugs/few-relays-refuse-with-room-to-spare.md) |

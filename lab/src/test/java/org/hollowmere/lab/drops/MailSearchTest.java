@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -59,6 +60,12 @@ class MailSearchTest {
     @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408, 414282, 444333})
     void wholeStoriesThatOnceFailed(long seed) throws Exception {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/letter-comes-again-at-full-hosts.md")
+    void aStoryThatStillRepeatsALetter() throws Exception {
+        World.run(506298, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
     @Test
