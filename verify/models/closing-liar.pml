@@ -1,6 +1,6 @@
 /*
  * As closing.pml, but host 0 signs for what it does not keep, and shows what it likes.
- * The code is daemon.mail.box.Intake, SignedList and LogRecovery.
+ * The code is mail.box.Intake, SignedList and LogRecovery.
  *
  * It asserts that a parcel which had its receipt is never made void.
  *

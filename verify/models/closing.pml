@@ -1,6 +1,6 @@
 /*
  * A hosted mailbox's parcel, whose writer may be killed at any moment, and later runs that read: three in turn, or two at once.
- * The code is daemon.mail.box.LogRecovery. Each call reaches any two hosts, one at a time, and hosts copy from each other whenever they like.
+ * The code is mail.box.LogRecovery. Each call reaches any two hosts, one at a time, and hosts copy from each other whenever they like.
  * A run that is killed simply stops. Disks that go back are seats.pml's business.
  *
  * It asserts that a parcel which had its receipt is never void or found absent, however the runs overlap. And unless two

@@ -1,6 +1,6 @@
 /*
  * Two stored copies of one keyed message, each with later messages on its stream, and three runs that each meet either first.
- * The code is daemon.mail.box.Election and Removal. Each call reaches two hosts, one at a time. A run that is killed simply stops.
+ * The code is mail.box.Election and Removal. Each call reaches two hosts, one at a time. A run that is killed simply stops.
  * The detached copies only grow, so the hosts are one register for them, which is seats.pml's business.
  *
  * It asserts that an ack of a later message, at any run, names a copy exactly if its reader was shown that copy.

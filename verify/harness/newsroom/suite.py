@@ -93,7 +93,8 @@ def _choose() -> list[str]:
 
 def _sentence_problems(_: Suite) -> Iterator[str]:
     """So that rewording a sentence cannot switch a rule off. It searches the built program."""
-    built = [file for module in ("newsroom", "store") for file in (ROOT / module / "target/classes").rglob("*.*")]
+    modules = ("text", "store", "attachment", "cleaner", "newsroom")
+    built = [file for module in modules for file in (ROOT / module / "target/classes").rglob("*.*")]
     text = re.sub(rb"\\\n *", b"", b"".join(file.read_bytes() for file in built if file.is_file()))
     if not text:
         yield "the program is not built, so its sentences cannot be checked: run ./hollowmere --help"

@@ -14,9 +14,9 @@ import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.socks.SocksProxy;
 import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.SiteKeys;
+import org.hollowmere.text.Problem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import org.hollowmere.daemon.mail.hosts.MailPolicy;
+import org.hollowmere.mail.hosts.MailPolicy;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
 /** A router's seat in a group of mail hosts. It tells the operator what is wrong, in the log and in {@code status}. */

@@ -11,7 +11,7 @@ import org.hollowmere.node.Transport;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.bridge.BridgeTransport;
 import org.hollowmere.node.bridge.Bridges;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Opens a router's UDP port, or connects it to its bridges. */
 final class Transports {

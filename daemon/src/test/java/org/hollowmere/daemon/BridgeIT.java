@@ -16,6 +16,7 @@ import org.hollowmere.daemon.fixture.Events;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.Probe;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -86,7 +87,7 @@ class BridgeIT {
         Files.writeString(
                 site.resolve("nginx.conf"),
                 NGINX.replace("PORT", Integer.toString(https)).replace("BLOCK", block));
-        Run.tool(
+        Tools.run(
                 "openssl",
                 "req",
                 "-x509",

@@ -19,7 +19,7 @@ import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.node.Harness;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;

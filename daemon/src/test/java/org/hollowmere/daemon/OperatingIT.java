@@ -20,6 +20,7 @@ import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,8 +133,8 @@ class OperatingIT {
                 set -e; "$1" "$0"; cd "$0"
                 dpkg-deb --extract hollowmere_*.deb deb
                 mkdir tar; tar -xf hollowmere-*.tar.gz --strip-components=1 -C tar""";
-        Run.tool("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
-        Run.tool("bash", "-c", "dpkg-deb --field \"$0\"/hollowmere_*.deb Version | grep -E '[+][0-9]{14}$'", work);
+        Tools.run("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
+        Tools.run("bash", "-c", "dpkg-deb --field \"$0\"/hollowmere_*.deb Version | grep -E '[+][0-9]{14}$'", work);
         Path deb = work.resolve("deb");
         // The e-mail is held back, which ends the command once the PDF has been drawn.
         String cleaning = """
@@ -143,8 +144,8 @@ class OperatingIT {
                 2 0 obj <</Type/Page/Parent 3 0 R/MediaBox[0 0 9 9]>> endobj trailer <</Root 1 0 R>>' >a.pdf
                 printf 'To: a@example.org\\nFrom: b@example.org\\n' >a.eml
                 tar/hollowmere tip send stick/invitation a.pdf a.eml --testnet 2>&1 | grep 'pages become pictures'""";
-        Run.tool("bash", "-c", cleaning, work);
-        Run.tool("bash", "-c", "\"$0\" --describe-module jdk.charsets", work.resolve("tar/runtime/bin/java"));
+        Tools.run("bash", "-c", cleaning, work);
+        Tools.run("bash", "-c", "\"$0\" --describe-module jdk.charsets", work.resolve("tar/runtime/bin/java"));
         Files.copy(
                 NETWORK.testnet().directory().resolve("bootstrap"),
                 deb.resolve("etc/hollowmere/bootstrap"),
@@ -167,7 +168,7 @@ class OperatingIT {
                     .hasValue(deb.toRealPath() + "/usr/lib/hollowmere/runtime/bin/java");
             Path unpacked = work.resolve("tar/hollowmere");
             Path newsroom = work.resolve("newsroom");
-            Run.tool(unpacked, "newsroom", "init", "The Courier", "--hosts", 2, "--dir", newsroom);
+            Tools.run(unpacked, "newsroom", "init", "The Courier", "--hosts", 2, "--dir", newsroom);
             Path bootstrap = deb.resolve("etc/hollowmere/bootstrap");
             Files.copy(newsroom.resolve("host-1.key"), bootstrap.resolveSibling("host.key"));
             router.process().destroy();
@@ -196,18 +197,18 @@ class OperatingIT {
                     "--newsroom-host",
                     work.resolve("newsroom/host-2.key"))) {
                 second.awaitLine("newsroom host is online");
-                Run.tool(unpacked, "newsroom", "publish", "--dir", work.resolve("newsroom"), "--testnet");
+                Tools.run(unpacked, "newsroom", "publish", "--dir", work.resolve("newsroom"), "--testnet");
             }
             assertThat(data.resolve("newsroom/store.db")).exists();
             try (Run page = Run.program(unpacked, "tip", "open", "--no-browser")) {
-                Run.tool(
+                Tools.run(
                         "curl",
                         "--fail",
                         "--noproxy",
                         "*",
                         page.awaitLine("http://").strip());
             }
-            Run.tool("curl", "--fail", "--noproxy", "*", "http://127.0.0.1:" + port + "/metrics");
+            Tools.run("curl", "--fail", "--noproxy", "*", "http://127.0.0.1:" + port + "/metrics");
             router.process().destroy();
             assertThat(router.finish().exitCode()).isZero();
         }

@@ -16,6 +16,7 @@ import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -171,7 +172,7 @@ class RealClientsIT {
     void divaUsesStreamsDatagramsAndNames() throws Exception {
         Path installed = DAEMON.resolve("target/npm");
         if (!Files.exists(installed.resolve("node_modules/@diva.exchange"))) {
-            Run.tool(
+            Tools.run(
                     "npm",
                     "install",
                     "--prefix",
@@ -180,12 +181,12 @@ class RealClientsIT {
                     "--ignore-scripts",
                     "@diva.exchange/i2p-sam@5.5.2");
         }
-        Run.tool("node", SCRIPTS.resolve("diva.mjs"), installed, hostSam, visitorSam);
+        Tools.run("node", SCRIPTS.resolve("diva.mjs"), installed, hostSam, visitorSam);
     }
 
     @Test
     void txi2pHoldsAConversationByName() throws Exception {
-        Run.tool(
+        Tools.run(
                 "/usr/bin/python3",
                 SCRIPTS.resolve("twisted_chat.py"),
                 work.resolve("greeter.key"),

@@ -14,7 +14,7 @@ import org.hollowmere.lab.trace.WhyCommand;
 import org.hollowmere.lab.transfer.DropsCommand;
 import org.hollowmere.lab.transfer.TransfersCommand;
 import org.hollowmere.lab.transfer.WakesCommand;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

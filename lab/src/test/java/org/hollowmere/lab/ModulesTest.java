@@ -71,7 +71,15 @@ class ModulesTest {
                 .check(ALL);
         noClasses()
                 .that()
-                .resideInAnyPackage("org.hollowmere.node..", "org.hollowmere.newsroom..", "org.hollowmere.daemon..")
+                .resideInAnyPackage(
+                        "org.hollowmere.node..",
+                        "org.hollowmere.text..",
+                        "org.hollowmere.attachment..",
+                        "org.hollowmere.cleaner..",
+                        "org.hollowmere.mail..",
+                        "org.hollowmere.chat..",
+                        "org.hollowmere.newsroom..",
+                        "org.hollowmere.daemon..")
                 .and()
                 .haveNameNotMatching(".*\\.ConfigFile.*")
                 .should()
@@ -82,8 +90,8 @@ class ModulesTest {
                 .that()
                 .resideOutsideOfPackages(
                         "org.hollowmere.node.sqlite",
-                        "org.hollowmere.daemon.chat",
-                        "org.hollowmere.daemon.mail..",
+                        "org.hollowmere.chat",
+                        "org.hollowmere.mail..",
                         "org.hollowmere.store..",
                         "org.hollowmere.newsroom..",
                         "org.hollowmere.lab.newsroom..")

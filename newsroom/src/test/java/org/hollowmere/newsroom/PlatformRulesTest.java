@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class PlatformRulesTest {
     /** What the lab replaces or does not run: routers, pages, and other programs. */
     private static final String NOT_SIMULATED =
-            ".*\\.((platform|web|cleaning)\\..*|ClientRouter|Stream\\w+|BootstrapOptions"
+            ".*\\.((platform|web|formats)\\..*|ClientRouter|Stream\\w+|BootstrapOptions"
                     + "|HostedNewsroom|\\w+Pages?|JournalistSession|CleanerProcess|Export)(\\$.*)?";
 
     private static final Pattern BYPASSES_THE_PLATFORM = Pattern.compile(String.join(
@@ -41,7 +41,12 @@ class PlatformRulesTest {
                 .accessTargetWhere(describe("bypasses the platform", PlatformRulesTest::bypassesThePlatform))
                 .check(new ClassFileImporter()
                         .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                        .importPackages("org.hollowmere.store", "org.hollowmere.newsroom"));
+                        .importPackages(
+                                "org.hollowmere.store",
+                                "org.hollowmere.text",
+                                "org.hollowmere.attachment",
+                                "org.hollowmere.cleaner",
+                                "org.hollowmere.newsroom"));
     }
 
     private static boolean bypassesThePlatform(JavaAccess<?> access) {

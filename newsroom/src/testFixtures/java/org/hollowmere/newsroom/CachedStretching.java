@@ -8,8 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Argon2id;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.text.Problem;
 
 /**
  * The real machine, except that it computes each Argon2id once. Making and unlocking desks would otherwise be half of

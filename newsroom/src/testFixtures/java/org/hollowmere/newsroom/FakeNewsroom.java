@@ -22,13 +22,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.RosterPublication;
-import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
@@ -48,9 +48,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.upgrade.OldHostKey;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.client.Assurance;
@@ -69,6 +67,8 @@ import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.testing.Disks;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** A newsroom with real hosts and desks, on real disks and a {@link FakeTransports}. Hosts are numbered from 1. */
 final class FakeNewsroom implements AutoCloseable {

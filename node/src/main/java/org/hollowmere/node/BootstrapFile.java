@@ -10,8 +10,8 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.SmallFiles;
+import org.hollowmere.text.Problem;
 
 /** Contact cards, one to a line. Blank lines, and those that start with #, are skipped. */
 public final class BootstrapFile {

@@ -15,7 +15,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.OwnSlots;
-import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropAddress;
 
 /** A request's fields, checked as they are taken, and the way to reply to it. */
 record ApiRequest(Map<String, Object> fields, ApiReply reply) {

@@ -18,8 +18,8 @@ import org.hollowmere.client.Client;
 import org.hollowmere.client.SocketPath;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.LocalMemory;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
 /** The application socket, served on the router's thread. docs/application-socket.md describes it. */

@@ -13,16 +13,16 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.OwnSlots;
-import org.hollowmere.daemon.mail.Mailbox;
-import org.hollowmere.daemon.mail.Placement;
-import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Sites;
+import org.hollowmere.mail.Mailbox;
+import org.hollowmere.mail.Placement;
+import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Budget;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.ReaderFile;
 import org.hollowmere.node.store.SiteKeys;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets and dispatches the requests of one connection. */

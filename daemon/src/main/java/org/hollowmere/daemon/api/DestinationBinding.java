@@ -2,7 +2,7 @@ package org.hollowmere.daemon.api;
 
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.daemon.mail.send.Outbox;
+import org.hollowmere.mail.send.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a connection to its destination. The two kinds differ in how they receive messages, but send alike. */

@@ -8,7 +8,7 @@ import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.NetworkTime;
-import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.node.Destinations;
 import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;

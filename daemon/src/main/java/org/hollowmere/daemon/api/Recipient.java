@@ -6,8 +6,8 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.daemon.mail.drop.DropAddress;
-import org.hollowmere.daemon.mail.send.DropStream;
+import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.send.DropStream;
 
 /** What a {@code send} names as {@code to}. */
 sealed interface Recipient {

@@ -7,13 +7,13 @@ import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.config.Role;
-import org.hollowmere.daemon.mail.AmbiguousLabel;
-import org.hollowmere.daemon.mail.Mailboxes;
-import org.hollowmere.daemon.mail.Placement;
-import org.hollowmere.daemon.mail.box.StorageFailure;
-import org.hollowmere.daemon.mail.box.StorageFailure.Kind;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.mail.AmbiguousLabel;
+import org.hollowmere.mail.Mailboxes;
+import org.hollowmere.mail.Placement;
+import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.box.StorageFailure.Kind;
 import org.hollowmere.node.store.ReaderFile;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** Why a request gets {@code "ok": false}: a stable code, and a hint as the message. */

@@ -11,10 +11,10 @@ import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.daemon.config.Version;
-import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.daemon.traffic.Totals;
 import org.hollowmere.daemon.traffic.Traffic;
+import org.hollowmere.mail.Mailboxes;
 import org.hollowmere.node.RouterLoop;
 
 /** The reply to {@code status}. It names no address and no path. */

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.text.Problem;
 
 /**
  * A Chromium with a profile of its own, which is erased afterwards. See journal/bugs/browser-went-round-the-proxy.md for what

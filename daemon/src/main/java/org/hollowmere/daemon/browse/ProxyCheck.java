@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Arrays;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Tells a router's proxy from any other, which would fetch whatever a page names from this machine's own address. */
 public final class ProxyCheck {

@@ -7,7 +7,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import org.hollowmere.node.Reactor;
 import org.hollowmere.node.SocketOwners;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -23,7 +23,7 @@ import org.hollowmere.node.bridge.BridgeCard;
 import org.hollowmere.node.bridge.BridgeServer;
 import org.hollowmere.node.bridge.BridgeTransport;
 import org.hollowmere.node.bridge.Bridges;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * The training run for the JVM's start-up cache. It does once, on loopback and in one process, what routers and

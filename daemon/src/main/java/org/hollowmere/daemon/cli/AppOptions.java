@@ -9,7 +9,7 @@ import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.newsroom.host.Notifier;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;

@@ -11,7 +11,7 @@ import org.hollowmere.daemon.browse.Chromium;
 import org.hollowmere.daemon.browse.LoginProxy;
 import org.hollowmere.daemon.browse.ProxyCheck;
 import org.hollowmere.daemon.bytes.HostName;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -6,7 +6,7 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.node.UdpSocket;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

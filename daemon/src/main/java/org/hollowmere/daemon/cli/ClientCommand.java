@@ -8,7 +8,7 @@ import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.MailboxStopped;
 import org.hollowmere.client.Refusal;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Mixin;
 
 /** A command that talks to a running router through its application socket. */

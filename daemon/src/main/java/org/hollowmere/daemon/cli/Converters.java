@@ -8,10 +8,10 @@ import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
-import org.hollowmere.daemon.mail.drop.DropAddress;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
+import org.hollowmere.mail.drop.DropAddress;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

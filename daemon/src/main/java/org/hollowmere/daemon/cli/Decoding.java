@@ -3,7 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Refuses input that has lost characters on its way in, so that nothing is sent or encrypted in a ruined form. */
 final class Decoding {

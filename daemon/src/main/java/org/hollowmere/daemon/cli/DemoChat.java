@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.hollowmere.chat.Chat;
 import org.hollowmere.client.Client;
-import org.hollowmere.daemon.chat.Chat;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.daemon.testnet.TestnetMailHosts;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.text.Problem;
 
 /** Two people of the demonstration, Ada and Ben, who have mailboxes on its mail hosts and each other's cards. */
 record DemoChat(TestnetMailHosts hosts, Path ada, Path ben) {

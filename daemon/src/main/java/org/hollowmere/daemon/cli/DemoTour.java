@@ -18,7 +18,7 @@ import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.web.LocalSite;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** What the demonstration leaves running for its user to try: a newsroom, a site, a chat and the console. */
 record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int consolePort) {

@@ -7,14 +7,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.attachment.FileChanged;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.attachment.FileChanged;
+import org.hollowmere.attachment.LocalFile;
+import org.hollowmere.cleaner.MetadataCleaner;
+import org.hollowmere.cleaner.Screening;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
-import org.hollowmere.newsroom.attachment.LocalFile;
-import org.hollowmere.newsroom.attachment.MetadataCleaner;
-import org.hollowmere.newsroom.attachment.Screening;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import picocli.CommandLine.Option;
 
 /** For a command that sends files. Unless told otherwise it sends cleaned copies, under neutral names. */

@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -7,7 +7,7 @@ import java.util.List;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.bridge.Bridges;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -5,7 +5,7 @@ import java.time.Instant;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Fields;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

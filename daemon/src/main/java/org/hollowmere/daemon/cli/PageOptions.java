@@ -1,8 +1,8 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import picocli.CommandLine.Option;
 
 /** For a command that shows pages in a browser. */

@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Fields;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

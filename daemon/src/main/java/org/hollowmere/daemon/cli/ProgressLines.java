@@ -1,7 +1,7 @@
 package org.hollowmere.daemon.cli;
 
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.TimeLeft;
+import org.hollowmere.text.TimeLeft;
 
 /** Shows a transfer on standard error: a line whenever its stage changes, and one for each twentieth. */
 final class ProgressLines implements Upload.ProgressListener {

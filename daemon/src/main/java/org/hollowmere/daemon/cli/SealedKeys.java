@@ -12,8 +12,8 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
+import org.hollowmere.text.Problem;
 
 /** An export under a passphrase: a salt for Argon2id, and the plain export under ChaCha20-Poly1305. */
 final class SealedKeys {

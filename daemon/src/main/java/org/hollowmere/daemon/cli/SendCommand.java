@@ -17,7 +17,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.daemon.api.ErrorHints;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -4,9 +4,9 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.hollowmere.newsroom.source.VisitGap;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** The waits of a source's visit in a terminal. Programs are told of each too, or a script's author would take it for a fault. */
 record SourceWaits(Consumer<String> announce) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Fields;
 import org.hollowmere.daemon.traffic.DataSize;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 
 @Command(name = "status", description = "Show how the router is doing.")

@@ -2,7 +2,7 @@ package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.hollowmere.newsroom.text.Wrapping;
+import org.hollowmere.text.Wrapping;
 import org.jline.terminal.spi.SystemStream;
 import org.jline.terminal.spi.TerminalProvider;
 

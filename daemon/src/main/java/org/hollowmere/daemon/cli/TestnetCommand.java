@@ -11,7 +11,7 @@ import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.daemon.testnet.TestnetBridge;
 import org.hollowmere.daemon.testnet.TestnetMailHosts;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -3,7 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.io.IOException;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Fields;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 
 @Command(

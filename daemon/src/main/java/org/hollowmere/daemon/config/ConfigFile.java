@@ -9,8 +9,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.SmallFiles;
+import org.hollowmere.text.Problem;
 
 /** A TOML file of settings. A class of its own, so that a router without one never loads the parser. */
 public final class ConfigFile {

@@ -14,8 +14,8 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.node.BootstrapFile;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.Problem;
 
 /**
  * Whether a router serves other routers, and whether it has destinations. Anyone can see a relay stop and start, and a

@@ -25,7 +25,7 @@ import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * Serves the page and /metrics on loopback. It can change nothing, and it answers from samples that the router's thread

@@ -1,8 +1,8 @@
 package org.hollowmere.daemon.serve;
 
 import org.hollowmere.daemon.bytes.OwnSlots;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.Problem;
 
 /**
  * A local service, and where in the network it is offered.

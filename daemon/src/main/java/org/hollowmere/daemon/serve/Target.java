@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import org.hollowmere.daemon.bytes.LocalPorts;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * Where a local service listens: {@code HOST:PORT} or {@code unix:PATH}, after {@code proxy:} if it expects a

@@ -15,7 +15,7 @@ import org.hollowmere.daemon.bytes.HostName;
 import org.hollowmere.daemon.bytes.LocalSocket;
 import org.hollowmere.daemon.bytes.Ports;
 import org.hollowmere.daemon.bytes.Splice;
-import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 

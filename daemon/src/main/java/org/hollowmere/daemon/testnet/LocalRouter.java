@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.client.Client;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** One router of a {@link Testnet}, as a process that is known only by the files in its data directory. */
 public record LocalRouter(int index, Path data, InetSocketAddress address, boolean floodfill) {

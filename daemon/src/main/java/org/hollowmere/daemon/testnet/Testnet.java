@@ -19,8 +19,8 @@ import org.hollowmere.client.Client;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.node.UdpSocket;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.Problem;
 
 /** A private network of router processes on this machine. The first few are its floodfills. */
 public record Testnet(Path directory, List<LocalRouter> routers) {

@@ -12,8 +12,8 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.bridge.BridgeCard;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.Problem;
 
 /** A bridge for a {@link Testnet}, with no site in front of it. Its card is DIR/bridge, and its files are in DIR/bridge-data. */
 public record TestnetBridge(Testnet network) {

@@ -6,15 +6,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.hollowmere.core.router.RouterConfig;
-import org.hollowmere.daemon.mail.hosts.GroupFolder;
+import org.hollowmere.mail.hosts.GroupFolder;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.text.Problem;
 
 /** A group of mail hosts on the last three routers of a {@link Testnet}, and a token for it. */
 public record TestnetMailHosts(Testnet network) {

@@ -17,14 +17,14 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.upgrade.OldFolder;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** A newsroom on a {@link Testnet}: hosts on its last three routers, an invitation, and one journalist's desk. */
 public record TestnetNewsroom(Testnet network) {

@@ -21,7 +21,7 @@ import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.daemon.bytes.TestReactor;
-import org.hollowmere.daemon.mail.send.Outbox;
+import org.hollowmere.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;

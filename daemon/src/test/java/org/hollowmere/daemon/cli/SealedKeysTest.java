@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Test;
 
 class SealedKeysTest {

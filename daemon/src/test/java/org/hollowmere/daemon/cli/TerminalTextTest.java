@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import org.hollowmere.newsroom.text.Wrapping;
 import org.hollowmere.testing.Seeds;
+import org.hollowmere.text.Wrapping;
 import org.jline.utils.WCWidth;
 import org.junit.jupiter.api.Test;
 

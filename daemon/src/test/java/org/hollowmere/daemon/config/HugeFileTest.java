@@ -9,8 +9,8 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.newsroom.admin.RosterFile;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.node.BootstrapFile;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.host.HostedStore;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -12,6 +12,7 @@ import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.fixture.UnsyncableOutput;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.testing.Disks;
+import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,7 +148,7 @@ class CommandsIT {
         for (int host : RealNewsroom.HOSTS) {
             long pid = NEWSROOM.router(host).process().orElseThrow().pid();
             Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-            Run.tool(jcmd, pid, "GC.heap_dump", "-all", dumps.resolve(host + ".hprof"));
+            Tools.run(jcmd, pid, "GC.heap_dump", "-all", dumps.resolve(host + ".hprof"));
         }
         assertThat(Disks.hold(dumps, Bytes.ascii("The Testnet Courier")))
                 .as("a dump shows what is there")

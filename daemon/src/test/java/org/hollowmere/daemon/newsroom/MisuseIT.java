@@ -15,7 +15,7 @@ import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.node.Destinations;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;

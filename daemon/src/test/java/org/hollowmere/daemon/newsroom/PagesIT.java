@@ -20,6 +20,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -45,7 +46,7 @@ class PagesIT {
     @BeforeAll
     static void installAxe() throws Exception {
         if (Files.exists(AXE)) return;
-        Run.tool("npm", "install", "--prefix", NPM, "--no-package-lock", "--ignore-scripts", "axe-core@4.14.1");
+        Tools.run("npm", "install", "--prefix", NPM, "--no-package-lock", "--ignore-scripts", "axe-core@4.14.1");
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.daemon.bytes.TcpApp;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.socks.SocksProxy;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;

@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.jar.JarFile;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.SocketPath;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.Problem;
 
 /**
  * The training run for the JVM's start-up cache: a router starts, opens a destination, loads its classes and

@@ -13,7 +13,7 @@ import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.ScenarioOptions;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -14,9 +14,9 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.lab.scenario.Change;
 import org.hollowmere.lab.scenario.PlannedRouter;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.text.Problem;
 
 /** Manages the routers' data directories: installs the planned keys, and keeps, rolls back or wipes the rest. */
 final class Disks {

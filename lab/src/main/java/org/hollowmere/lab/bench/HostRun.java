@@ -20,8 +20,8 @@ import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Inspector;
 import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.scenario.PlannedRouter;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.text.Problem;
 
 /** One machine's share of a benchmark, from empty directories to a spooled history and empty directories again. */
 final class HostRun {

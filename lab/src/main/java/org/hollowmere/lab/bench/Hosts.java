@@ -11,7 +11,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * The machines of a benchmark, and the assignment of routers to them. Every machine derives the same assignment from

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.lab.scenario.PlannedRouter;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Starts router processes with the JVM options that ship, and a start-up cache that they all share. */
 final class Launcher {

@@ -20,8 +20,8 @@ import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.node.Harness;
 import org.hollowmere.node.UdpSocket;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.text.Problem;
 
 /** A scenario's routers as real processes behind their lines, with none of its traffic or events, and no history. */
 public final class LiveNetwork implements AutoCloseable {

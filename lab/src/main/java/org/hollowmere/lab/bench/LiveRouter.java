@@ -9,7 +9,7 @@ import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.node.UdpSocket;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** One router of a {@link LiveNetwork}: the shipped daemon behind its line. It runs until its input ends. */

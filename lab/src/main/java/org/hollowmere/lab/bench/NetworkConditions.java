@@ -16,7 +16,7 @@ import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.node.Deadline;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * Updates the {@link SharedScenarioState} as faults begin and end. It covers the routers of every machine, because a

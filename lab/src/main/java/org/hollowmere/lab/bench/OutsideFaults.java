@@ -3,7 +3,7 @@ package org.hollowmere.lab.bench;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.lab.history.HistoryWriter;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Faults of whole machines. They are recorded like the scenario's own, and excuse messages by the same rule. */
 final class OutsideFaults {

@@ -16,7 +16,7 @@ import org.hollowmere.lab.bench.SharedScenarioState.Column;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** One router of a benchmark: the shipped daemon in a {@link BenchHarness}. It runs until its input ends. */
 public final class RouterProcess {

@@ -12,7 +12,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.scenario.Change;
 import org.hollowmere.lab.scenario.PlannedRouter;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /**

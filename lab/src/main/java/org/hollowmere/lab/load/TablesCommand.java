@@ -12,7 +12,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.node.Deadline;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;

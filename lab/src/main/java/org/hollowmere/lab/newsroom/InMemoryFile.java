@@ -2,7 +2,7 @@ package org.hollowmere.lab.newsroom;
 
 import java.util.Arrays;
 import java.util.List;
-import org.hollowmere.newsroom.attachment.Attachment;
+import org.hollowmere.attachment.Attachment;
 
 record InMemoryFile(byte[] bytes) implements Attachment {
     /** A letter's one file, or none. */

@@ -17,8 +17,8 @@ import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** Someone who runs one command at a time, each in a new process with a new address. */

@@ -23,11 +23,11 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** Uses {@link Administration} as {@code hollowmere newsroom} does. They know the date, whatever their clock says. */

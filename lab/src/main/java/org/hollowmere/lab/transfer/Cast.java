@@ -8,8 +8,8 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.SeededRandom;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.text.Problem;
 
 /**
  * Who does what, drawn from the scenario's seed. None is a floodfill.

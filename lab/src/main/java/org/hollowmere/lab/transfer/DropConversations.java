@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.text.Problem;
 
 /** Owners who are online, and throwaways that each write ten messages to one of their drops. Any failure or wrong message ends it. */
 final class DropConversations implements AutoCloseable {

@@ -23,7 +23,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** A source who sends the payload, or a desk that fetches it, as a process of its own. It prints the seconds that this took. */
 public final class NewsroomVisit {

@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.hollowmere.newsroom.attachment.Attachment;
+import org.hollowmere.attachment.Attachment;
 
 /** The bytes of a transfer, which both ends can work out. They repeat after a prime length, so a misplaced piece shows. */
 record Payload(long length) implements Attachment {

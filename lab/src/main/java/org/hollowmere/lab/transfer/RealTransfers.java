@@ -11,7 +11,7 @@ import org.hollowmere.daemon.testnet.TestnetMailHosts;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
 import org.hollowmere.lab.bench.LiveNetwork;
 import org.hollowmere.lab.scenario.Plan;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Times transfers among real processes, one at a time. */
 record RealTransfers(LiveNetwork network, Cast cast, Set<Via> vias, Duration limit, Table table) {

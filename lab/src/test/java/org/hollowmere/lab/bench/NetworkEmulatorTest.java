@@ -24,8 +24,8 @@ import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.hollowmere.lab.scenario.SeededRandom;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Seeds;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

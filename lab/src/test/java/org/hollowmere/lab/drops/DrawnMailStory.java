@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.daemon.mail.Placement;
-import org.hollowmere.daemon.mail.box.Position;
-import org.hollowmere.daemon.mail.drop.DropAddress;
-import org.hollowmere.daemon.mail.drop.DropFormat;
-import org.hollowmere.daemon.mail.hosts.Revocation;
-import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.drops.MailModel.Mail;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.mail.Placement;
+import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropFormat;
+import org.hollowmere.mail.hosts.Revocation;
+import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.store.wire.Suite;
 
 /**

@@ -3,7 +3,7 @@ package org.hollowmere.lab.drops;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import org.hollowmere.daemon.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.testing.Seeds;

@@ -21,18 +21,18 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.stream.wire.Ack;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.daemon.mail.Mailbox;
-import org.hollowmere.daemon.mail.MailboxCursor;
-import org.hollowmere.daemon.mail.Mailboxes;
-import org.hollowmere.daemon.mail.Placement;
-import org.hollowmere.daemon.mail.Reader;
-import org.hollowmere.daemon.mail.box.StorageFailure;
-import org.hollowmere.daemon.mail.box.StoredMessage;
-import org.hollowmere.daemon.mail.hosts.Token;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.mail.Mailbox;
+import org.hollowmere.mail.MailboxCursor;
+import org.hollowmere.mail.Mailboxes;
+import org.hollowmere.mail.Placement;
+import org.hollowmere.mail.Reader;
+import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Budget;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /**

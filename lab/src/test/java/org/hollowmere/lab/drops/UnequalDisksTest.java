@@ -2,8 +2,8 @@ package org.hollowmere.lab.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.hollowmere.daemon.mail.drop.DropAddress;
-import org.hollowmere.daemon.mail.drop.DropFormat;
+import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -14,16 +14,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Suite;
+import org.hollowmere.text.Problem;
 
 /**
  * The people of verify/harness/newsroom/load/crowd.py. A process for each command would spend the machine on starting, so these keep

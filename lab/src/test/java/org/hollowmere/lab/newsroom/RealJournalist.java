@@ -20,9 +20,9 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** An open desk in a {@link RealCrowd}. Cy is away until the end, and so sees only what the hosts have kept. */
 final class RealJournalist implements RealCrowd.Member {

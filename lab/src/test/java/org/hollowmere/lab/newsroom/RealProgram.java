@@ -1,7 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
 import org.hollowmere.newsroom.rpc.ClientRouter;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** A router and its connection to the hosts, for a {@link RealCrowd}. It is started again once it has found no safe way. */

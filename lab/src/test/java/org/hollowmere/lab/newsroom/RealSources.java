@@ -20,8 +20,8 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** Sources of a {@link RealCrowd} who come one after another. */

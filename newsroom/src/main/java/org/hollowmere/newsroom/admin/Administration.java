@@ -22,7 +22,6 @@ import org.hollowmere.newsroom.format.RosterEntry.Statement;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.upgrade.OldFolder;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
@@ -30,6 +29,7 @@ import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.text.Problem;
 
 /**
  * The administrator's folder, which needs no network and should be kept away from one. Only its root key cannot be

@@ -12,7 +12,6 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.upgrade.OldHostKey;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
@@ -21,6 +20,7 @@ import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** The files of an administrator's folder. */

@@ -3,12 +3,12 @@ package org.hollowmere.newsroom.admin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.text.Problem;
 
 /** What {@code publish} has learnt of the hosts. */
 record HostReport(RosterFile file, View view, Quorum holders) {

@@ -3,8 +3,8 @@ package org.hollowmere.newsroom.admin;
 import java.util.List;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Names;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 
 /** How the administrator is shown a journalist, and names them again. Two copies of the folder can hire namesakes. */
 public final class JournalistNames {

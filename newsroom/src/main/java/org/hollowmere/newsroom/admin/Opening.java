@@ -2,8 +2,6 @@ package org.hollowmere.newsroom.admin;
 
 import java.io.InterruptedIOException;
 import java.util.Locale;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Introductions;
@@ -15,6 +13,8 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** The first step of publishing: it finds the hosts, unseats a seized one, and opens them if they wait for a person. */
 record Opening(GroupClient group, RosterFile file) {

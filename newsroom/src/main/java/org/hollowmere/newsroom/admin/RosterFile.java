@@ -10,7 +10,6 @@ import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.upgrade.OldRoster;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.store.group.GroupId;
@@ -19,6 +18,7 @@ import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 
 /**
  * The file {@code roster}: all that an administrator carries between the root key and the network. Every part that hosts

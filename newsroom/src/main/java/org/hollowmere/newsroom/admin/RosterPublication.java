@@ -23,9 +23,7 @@ import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.upgrade.OldHosts;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
@@ -42,6 +40,8 @@ import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** Brings a {@link RosterFile} and the hosts up to date with each other. It needs no root key. */
 public final class RosterPublication implements AutoCloseable {

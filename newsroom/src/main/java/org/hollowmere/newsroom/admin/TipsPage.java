@@ -3,8 +3,8 @@ package org.hollowmere.newsroom.admin;
 import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.format.Invitation;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.Templates;
+import org.hollowmere.text.Text;
 
 /** The page that a newsroom publishes. It is one file with no script and nothing from elsewhere, so only its own server sees a visit. */
 final class TipsPage {

@@ -8,7 +8,7 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * A folder's roster, joined with the hosts'. Hirings and dismissals always join. Of the renewals that the hosts lack, only

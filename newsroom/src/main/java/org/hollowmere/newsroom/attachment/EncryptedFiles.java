@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.attachment;
 
 import java.io.IOException;
+import org.hollowmere.attachment.FileChanged;
 import org.hollowmere.newsroom.format.FilesDigest;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.FilesLink;
@@ -9,10 +10,10 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** A letter's files under one key, ready to be uploaded. Only their hashes are kept; each chunk is encrypted again to be sent. */
 public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.attachment.FileNames;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Manifest;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** A letter's attachments as one run of bytes, in an order that does not depend on how they were picked. */
 public final class JoinedFiles implements FilesKey.Plaintext {

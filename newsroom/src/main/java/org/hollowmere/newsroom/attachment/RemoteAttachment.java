@@ -17,8 +17,8 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.rpc.Download;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** Reads one of a letter's files straight from the hosts, for a source, who keeps nothing on a disk. */
 public final class RemoteAttachment {

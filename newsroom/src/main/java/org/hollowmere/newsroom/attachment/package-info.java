@@ -1,2 +1,2 @@
-/** The files of a letter: what they give away, their names, their bytes in order, and how a reader saves them. */
+/** The files of a letter: joined in order, encrypted, and fetched from the hosts. */
 package org.hollowmere.newsroom.attachment;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.hollowmere.attachment.FileNames;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -33,7 +34,7 @@ public record Letter(
         @Nullable FilesLink files) {
     public static final int MAX_TEXT_BYTES = 60_000;
     public static final int MAX_ATTACHMENTS = 100;
-    public static final int MAX_FILE_NAME_BYTES = 255;
+    public static final int MAX_FILE_NAME_BYTES = FileNames.MAX_BYTES;
 
     /** By day and, within a day, by how many letters came before. */
     public static final Comparator<Letter> IN_ORDER =

@@ -4,10 +4,10 @@ import java.nio.file.Path;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.upgrade.OldHostKey;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.HostedStore;
+import org.hollowmere.text.Problem;
 
 /** Runs a {@link NewsroomHost} on a router, with its store in the router's data directory. */
 public final class HostedNewsroom {

@@ -10,11 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Task;
+import org.hollowmere.text.Text;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

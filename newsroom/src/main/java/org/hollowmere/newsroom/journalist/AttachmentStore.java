@@ -32,9 +32,9 @@ import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.rpc.HostClient;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.text.Problem;
 
 /**
  * The files of a journalist's letters, encrypted as their sources sent them. The keys are in the letters. A letter's files

@@ -16,7 +16,7 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
-import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.text.Text;
 
 /** A thread's table of contents. A stranger can make a thread of any length, so its letters are loaded one at a time. */
 final class Contents {

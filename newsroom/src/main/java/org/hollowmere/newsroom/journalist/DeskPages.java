@@ -8,10 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.format.ThreadId;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** The journalist's side: unlocking and locking, and which page answers a request. */

@@ -13,18 +13,18 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.hollowmere.newsroom.attachment.FileNames;
-import org.hollowmere.newsroom.attachment.SavedFiles;
+import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.SavedFiles;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.newsroom.text.Wrapping;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
+import org.hollowmere.text.Wrapping;
 
 /** Writes a thread to a folder, in the clear: its text in one file, and its attachments beside it. */
 public final class Export {

@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.format.ThreadId;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.WebRequest;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** The list of threads. What is searched for is kept here, and not in an address, which the browser's history would keep. */

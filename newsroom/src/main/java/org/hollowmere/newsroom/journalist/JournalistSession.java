@@ -11,10 +11,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.newsroom.rpc.ClientRouter;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.newsroom.text.TimeLeft;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
+import org.hollowmere.text.TimeLeft;
 import org.jspecify.annotations.Nullable;
 
 /** An unlocked desk that keeps itself up to date, for as long as a journalist has its page open. */

@@ -20,14 +20,14 @@ import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.WitnessStore;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.node.system.OperatingSystem;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** A journalist's folder, unlocked. It needs no network; {@link HostSync} connects it to the hosts. */
 public final class JournalistStore implements AutoCloseable {

@@ -15,7 +15,6 @@ import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.upgrade.OldRoster;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.group.Seating;
@@ -23,6 +22,7 @@ import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 
 /** What a desk remembers of its newsroom between checks: the roster, who holds the seats, and the last break in the hosts' service. */
 record KnownNewsroom(JournalistStore desk, HostGroup hosts) {

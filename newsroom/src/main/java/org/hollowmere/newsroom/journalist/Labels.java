@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Text;
 
 /**
  * What one desk notes about a thread. None of it is ever sent to a host.

@@ -24,13 +24,13 @@ import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.MailFetch;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 
 /** Takes letters from the hosts into an {@link Inbox}, for one check, and remembers how far their logs were read. */
 final class LetterReader implements MailFetch.Reader {

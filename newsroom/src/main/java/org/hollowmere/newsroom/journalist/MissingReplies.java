@@ -19,7 +19,7 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * Marks the threads that have had a reply which this desk will never show: it was deleted before the desk had fetched it, or

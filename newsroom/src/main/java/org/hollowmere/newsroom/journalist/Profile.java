@@ -13,8 +13,8 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.bridge.Bridges;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 
 /** Who a journalist is, at which newsroom, and how their router finds the network. */
 public record Profile(Seed key, String name, Invitation invitation, BootstrapOptions joining) {

@@ -15,9 +15,9 @@ import org.hollowmere.newsroom.journalist.SeenItems.Seen;
 import org.hollowmere.newsroom.journalist.SeenItems.State;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.platform.Today;
+import org.hollowmere.text.Problem;
 
 /**
  * Hosts keep a letter past its date until a desk has released it with a {@link FetchMark}. So a desk releases what it has, and

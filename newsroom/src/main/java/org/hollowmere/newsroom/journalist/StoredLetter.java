@@ -11,8 +11,8 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Text;
 
 /**
  * A letter as a journalist keeps it.

@@ -11,8 +11,8 @@ import java.util.Set;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Text;
 
 /**
  * Warnings of what is noticed only once, often by a check that nobody is watching. Each is stored until a person has been

@@ -18,8 +18,8 @@ import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** What is kept in memory of a desk's letters and threads, which is enough to list them. Guarded by its {@link Inbox}. */

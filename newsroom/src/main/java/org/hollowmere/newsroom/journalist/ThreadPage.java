@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.attachment.FileNames;
 import org.hollowmere.client.Json;
-import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Letter;
@@ -18,13 +18,13 @@ import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.Composer;
 import org.hollowmere.newsroom.web.FileRows;
 import org.hollowmere.newsroom.web.WebRequest;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** One thread: its letters and files, and the reply that is being written. */
@@ -125,7 +125,7 @@ final class ThreadPage implements AutoCloseable {
                     .copy(
                             letter,
                             (int) number,
-                            request.download(FileNames.forSaving(letter, (int) number), file.length()));
+                            request.download(FileNames.forSaving(file.name(), (int) number), file.length()));
             return;
         }
         throw Text.problem("no_file");

@@ -8,7 +8,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.bridge.Bridges;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,16 +21,16 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Invitation;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.Harness;
 import org.hollowmere.node.KeystreamRandom;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Transport;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.bridge.BridgeTransport;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.StreamNetwork;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** A client-only router inside this process. It has a new identity at each start, and never touches a disk. */

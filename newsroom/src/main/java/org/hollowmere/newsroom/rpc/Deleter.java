@@ -9,7 +9,6 @@ import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
@@ -18,6 +17,7 @@ import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.work.ProofSearch;
+import org.hollowmere.text.Problem;
 
 /** Gives tombstones to the hosts that lack them, each with the proof of work that they ask for. */
 record Deleter(HostGroup hosts) {

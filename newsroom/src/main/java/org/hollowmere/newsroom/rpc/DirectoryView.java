@@ -1,10 +1,10 @@
 package org.hollowmere.newsroom.rpc;
 
 import org.hollowmere.newsroom.format.KeyDirectory;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Quorum;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /**
  * A directory, and the hosts that vouch for it.

@@ -11,8 +11,8 @@ import java.util.Locale;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.newsroom.format.Invitation;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** Reads an invitation as people give it. */
 public final class Invitations {

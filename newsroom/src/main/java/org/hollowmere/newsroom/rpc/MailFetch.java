@@ -11,8 +11,6 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Found;
@@ -22,6 +20,8 @@ import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of the hosts' logs, which passes on their items and tombstones. */

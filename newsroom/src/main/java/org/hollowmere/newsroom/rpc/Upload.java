@@ -19,8 +19,6 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Receipts;
@@ -35,6 +33,8 @@ import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal.Reason;
 import org.hollowmere.store.rpc.Timeouts;
 import org.hollowmere.store.work.ProofSearch;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /**

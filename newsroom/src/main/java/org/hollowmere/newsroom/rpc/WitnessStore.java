@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.node.KernelKey;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * Hands from one {@link ClientRouter} to the next who has lately seen this machine's address. One that saw the first

@@ -18,14 +18,14 @@ import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.MailFetch;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Task;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /**
  * Reads a source's boxes of every day on which there can have been mail. The retention is no limit, since hosts keep a

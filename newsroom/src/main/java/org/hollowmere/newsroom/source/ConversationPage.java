@@ -9,18 +9,18 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.attachment.FileNames;
 import org.hollowmere.client.Json;
-import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.Composer;
 import org.hollowmere.newsroom.web.FileRows;
 import org.hollowmere.newsroom.web.WebRequest;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** The source's page once there is a phrase: the replies, the message that is being written, and its receipt. */
@@ -151,7 +151,8 @@ final class ConversationPage {
                     || index < 0
                     || index >= letter.attachments().size()) continue;
             long length = letter.attachments().get((int) index).length();
-            String name = FileNames.forSaving(letter, (int) index);
+            String name =
+                    FileNames.forSaving(letter.attachments().get((int) index).name(), (int) index);
             lostFile = "";
             var file = new FileBeingSaved(name, length, request.download(name, length), Upload.ProgressListener.NONE);
             beingSaved.add(file);

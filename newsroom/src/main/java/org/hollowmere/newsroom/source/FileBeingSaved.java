@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.newsroom.text.TimeLeft;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.text.Text;
+import org.hollowmere.text.TimeLeft;
 
 /** Counts a reply's file on its way from the hosts to a disk or a browser. */
 final class FileBeingSaved extends OutputStream {

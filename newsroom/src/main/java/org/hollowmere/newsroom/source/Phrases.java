@@ -3,8 +3,8 @@ package org.hollowmere.newsroom.source;
 import java.text.Normalizer;
 import java.util.Locale;
 import org.hollowmere.newsroom.format.Phrase;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /** Reads a phrase as a source types it. */
 public final class Phrases {

@@ -5,12 +5,12 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import org.hollowmere.newsroom.attachment.FileNames;
-import org.hollowmere.newsroom.attachment.SavedFiles;
+import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.SavedFiles;
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code tip replies} does: it shows every reply, saves their files in a folder if there is one, and may then delete them. */
@@ -75,7 +75,13 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
         String prefix = Encoding.hex(reply.id()).substring(0, 6) + "-";
         boolean all = true;
         for (int index = 0; index < count; index++) {
-            all &= save(reply, index, folder, prefix + FileNames.forSaving(reply.letter(), index));
+            all &= save(
+                    reply,
+                    index,
+                    folder,
+                    prefix
+                            + FileNames.forSaving(
+                                    reply.letter().attachments().get(index).name(), index));
         }
         return all;
     }
@@ -100,8 +106,11 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
         }
         if (found) display.remark(Text.of("desk_saved_file", file));
         else
-            display.warning(Text.of("source_file_lost", FileNames.forSaving(reply.letter(), index)) + " "
-                    + Text.of("source_file_lost_hint"));
+            display.warning(Text.of(
+                            "source_file_lost",
+                            FileNames.forSaving(
+                                    reply.letter().attachments().get(index).name(), index))
+                    + " " + Text.of("source_file_lost_hint"));
         return found;
     }
 }

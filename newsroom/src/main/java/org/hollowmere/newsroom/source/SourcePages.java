@@ -18,11 +18,11 @@ import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.WitnessStore;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
 import org.hollowmere.node.bridge.Bridges;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** The source's side: the invitation, whose it is, the phrase, and the conversation. It writes nothing to a disk. */

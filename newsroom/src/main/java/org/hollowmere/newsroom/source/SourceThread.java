@@ -32,12 +32,12 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.MailFetch;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Today;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /**
  * What the hosts still hold of a source's conversation.

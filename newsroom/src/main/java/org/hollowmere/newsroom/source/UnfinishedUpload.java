@@ -3,8 +3,8 @@ package org.hollowmere.newsroom.source;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ResumeNote;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Text;
 
 /**
  * An upload whose note the hosts still hold. Its letter was probably never sent; but a note can also outlive a letter

@@ -30,10 +30,10 @@ import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.RosterEntry.Hiring;
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
 import org.hollowmere.newsroom.format.RosterEntry.Statement;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 
 /** An administrator's folder of 179b17f6 or earlier, and the entries and seatings that say the same. */
 public final class OldFolder {

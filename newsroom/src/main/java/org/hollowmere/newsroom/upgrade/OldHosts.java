@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.text.Problem;
 
 /**
  * What the hosts held before they were upgraded, for the first {@code publish} after {@code migrate}. A copy of the folder

@@ -6,12 +6,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.cleaner.Screening;
+import org.hollowmere.cleaner.formats.Finding;
 import org.hollowmere.client.Json;
-import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.attachment.Screening;
-import org.hollowmere.newsroom.attachment.cleaning.Finding;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /**
  * A file that has been attached to a message. The browser holds the original, and the program any cleaned copy.

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.hollowmere.newsroom.attachment.Attachment;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.store.platform.Futures;
 import org.jspecify.annotations.Nullable;
 

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.attachment.FileNames;
 import org.hollowmere.client.Json;
-import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.format.Letter;
-import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.text.Text;
 
 /** The files of a letter that has arrived, for a template. */
 public final class FileRows {

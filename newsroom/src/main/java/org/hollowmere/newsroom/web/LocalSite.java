@@ -20,10 +20,10 @@ import java.util.concurrent.TimeUnit;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.SocketOwners;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.system.OperatingSystem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
 /**
  * Serves pages to one person's browser. Other users of the machine and web sites are kept out three ways: the path

@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.rpc.Upload;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.newsroom.text.TimeLeft;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
+import org.hollowmere.text.TimeLeft;
 
 /** One message on its way from a page, on a thread of its own. */
 final class SendTask {

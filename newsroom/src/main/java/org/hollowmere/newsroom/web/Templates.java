@@ -10,7 +10,7 @@ import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
-import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.text.Text;
 
 /** Fills in Mustache templates, named like {@code source/file}. They escape every value, and take their words from {@code t}. */
 public final class Templates {

@@ -15,8 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.client.Json;
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** A request that {@link LocalSite} has let in, and the ways to answer it. */

@@ -18,9 +18,9 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.StreamNetwork;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

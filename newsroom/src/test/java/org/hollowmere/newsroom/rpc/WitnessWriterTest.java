@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.Test;
 
 class WitnessWriterTest {

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** A {@link ConversationPage} without the router that {@link SourcePages} would start. It shows only its warnings, and its count of tips. */
 public final class ConversationSite implements LocalSite.Pages {

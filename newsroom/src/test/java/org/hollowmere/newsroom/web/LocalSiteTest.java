@@ -24,9 +24,9 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.source.SourcePages;
-import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.store.Polling;
+import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Test;
 
 class LocalSiteTest {

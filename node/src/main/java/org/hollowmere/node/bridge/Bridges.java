@@ -16,8 +16,8 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.SmallFiles;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /**

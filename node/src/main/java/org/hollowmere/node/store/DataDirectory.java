@@ -20,7 +20,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
 /**

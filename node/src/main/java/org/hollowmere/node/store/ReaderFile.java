@@ -18,7 +18,7 @@ import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /**
  * The {@link ReaderList} of one name, beside its keys. A name is private if it has that file, or if its key file says so.

@@ -6,7 +6,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.router.Destination;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** A destination's keys, and who may reach it: only {@code readers}, or anyone if that is null. */

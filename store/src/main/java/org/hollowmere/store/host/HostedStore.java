@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.SeatKey;
@@ -18,6 +17,7 @@ import org.hollowmere.store.rpc.StreamNetwork;
 import org.hollowmere.store.rpc.StreamServer;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link StoreHost} on a router. */

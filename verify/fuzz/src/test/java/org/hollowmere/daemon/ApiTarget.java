@@ -14,7 +14,7 @@ import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** A real daemon, alone in its network, and an application that writes anything to its socket and hangs up. */
 public final class ApiTarget implements Target {

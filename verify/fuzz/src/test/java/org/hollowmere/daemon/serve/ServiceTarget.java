@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.fuzz.Input;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Where a service listens, and the slot that it takes, as they are typed. */
 public final class ServiceTarget implements org.hollowmere.fuzz.Target {

@@ -7,11 +7,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeMap;
+import org.hollowmere.attachment.FileNames;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
-import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
@@ -64,7 +64,8 @@ public final class LetterCostTarget implements Target {
                 new ItemId(new byte[Id.SIZE]), "", Set.of(), FILES.tombstone(), letter, SeenTips.UNKNOWN);
         var _ = ThreadIndex.Entry.of(stored);
         var _ = Export.describe(stored, new Export.Saved(stored.id(), false, false, false, "", new TreeMap<>()));
-        for (int i = 0; i < letter.attachments().size(); i++) FileNames.forSaving(letter, i);
+        for (int i = 0; i < letter.attachments().size(); i++)
+            FileNames.forSaving(letter.attachments().get(i).name(), i);
         int longest = Letter.MAX_TEXT_BYTES + Letter.MAX_ATTACHMENTS * (Letter.MAX_FILE_NAME_BYTES + 1);
         if (Search.wordsOf(letter).getBytes(UTF_8).length > MAX_GROWTH_ON_DISK * longest)
             throw new AssertionError("a letter's words take too much of the disk");

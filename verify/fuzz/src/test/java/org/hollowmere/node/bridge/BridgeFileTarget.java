@@ -10,7 +10,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
-import org.hollowmere.node.problem.Problem;
+import org.hollowmere.text.Problem;
 
 /** Bridges' cards, behind a checksum that is right, and the files that hold them and a proxy. */
 public final class BridgeFileTarget implements Target {

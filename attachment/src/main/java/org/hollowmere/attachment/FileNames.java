@@ -1,0 +1,96 @@
+package org.hollowmere.attachment;
+
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Turns a stranger's file names into ones that cannot leave their folder, hide, pass for an option, drive a terminal,
+ * disguise their ending, mean anything to a shell but a space, or replace one another.
+ */
+public final class FileNames {
+    /** In UTF-8. It is what most file systems allow. */
+    public static final int MAX_BYTES = 255;
+
+    /** Four bytes each at most, which leaves room for a number within any file system's 255. */
+    private static final int MAX_CHARACTERS = 60;
+
+    private static final int KEPT_ENDING = 12;
+    /** All but letters, digits, marks and four signs; and the letters and marks that are drawn as nothing. */
+    private static final Pattern UNWANTED = Pattern.compile(
+            "[[^\\p{L}\\p{Nd}\\p{M} ._-]\\u034f\\u115f\\u1160\\u17b4\\u17b5\\u180b-\\u180f\\ufe00-\\ufe0f"
+                    + "\\x{e0100}-\\x{e01ef}]");
+
+    private static final Pattern WINDOWS_DEVICE = Pattern.compile("(?i)(con|prn|aux|nul|com\\d|lpt\\d) ?(\\..*)?");
+
+    private static final Pattern ENDING = Pattern.compile("(?i)(\\.tar)?\\.[a-z0-9]{1,5}$");
+
+    private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
+
+    private FileNames() {}
+
+    /** Such as "file-2.jpg". The ending tells programs how to open the file, and is taken from its content. */
+    public static String neutral(int number, String ending) {
+        return "file-" + number + "." + ending;
+    }
+
+    /** As people count: file-2 comes before file-10. */
+    public static int compare(String one, String other) {
+        return withLengthsOfNumbers(one).compareTo(withLengthsOfNumbers(other));
+    }
+
+    /** For a browser, which keeps a list of what it has saved: the file's name if that is neutral, or else one that is. */
+    public static String forSaving(String name, int index) {
+        if (name.matches("file-\\d{1,3}(\\.tar)?(\\.[a-z0-9]{1,5})?")) return name;
+        Matcher ending = ENDING.matcher(harmless(name));
+        return "file-" + (index + 1) + (ending.find() ? ending.group().toLowerCase(Locale.ROOT) : "");
+    }
+
+    public static List<String> harmless(List<String> names) {
+        var taken = new HashSet<String>();
+        var result = new ArrayList<String>();
+        for (String name : names) {
+            String plain = harmless(name);
+            String unique = plain;
+            for (int n = 2; !taken.add(unique.toLowerCase(Locale.ROOT)); n++) unique = n + "-" + plain;
+            result.add(unique);
+        }
+        return result;
+    }
+
+    /** It is cut to a letter's limit first, since normalising and trimming take time in the square of the length. */
+    private static String harmless(String name) {
+        String whole = Normalizer.normalize(shortened(name, MAX_BYTES), Normalizer.Form.NFKC);
+        String last = whole.substring(Math.max(whole.lastIndexOf('/'), whole.lastIndexOf('\\')) + 1);
+        String plain =
+                UNWANTED.matcher(last).replaceAll("_").replaceAll(" [ -]*", " ").replaceAll("^[ .-]+|[ .]+$", "");
+        if (plain.isEmpty()) return "file";
+        return storable(shortened(WINDOWS_DEVICE.matcher(plain).matches() ? "_" + plain : plain, MAX_CHARACTERS));
+    }
+
+    private static String withLengthsOfNumbers(String name) {
+        return NUMBER.matcher(name)
+                .replaceAll(number -> (char) ('0' + number.group().length()) + number.group());
+    }
+
+    private static String shortened(String name, int characters) {
+        if (name.codePointCount(0, name.length()) <= characters) return name;
+        return name.substring(0, name.offsetByCodePoints(0, characters - KEPT_ENDING - 1)) + "_"
+                + name.substring(name.offsetByCodePoints(name.length(), -KEPT_ENDING));
+    }
+
+    /** Without a UTF-8 locale, Java cannot name a file in anything but ASCII. */
+    private static String storable(String name) {
+        try {
+            return Path.of(name).toString();
+        } catch (InvalidPathException _) {
+            return name.replaceAll("\\P{ASCII}", "_");
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package org.hollowmere.chat;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.node.store.LockFile;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.sql.Database;
+
+/** One person's address book, history and outbox, in an SQLite file that one program has open at a time. */
+final class ChatFile implements Closeable {
+    private static final int VERSION = 3;
+    private static final List<String> VERSION_1 = List.of(
+            "CREATE TABLE owner (card TEXT NOT NULL, address TEXT NOT NULL)",
+            "CREATE TABLE contact (id INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, name TEXT UNIQUE,"
+                    + " card TEXT, blocked INTEGER NOT NULL DEFAULT 0)",
+            "CREATE TABLE member (of_group INTEGER, person INTEGER, PRIMARY KEY (of_group, person))",
+            "CREATE TABLE message (id INTEGER PRIMARY KEY AUTOINCREMENT, contact INTEGER NOT NULL,"
+                    + " sender INTEGER NOT NULL, post TEXT NOT NULL, kind INTEGER NOT NULL, group_key TEXT NOT NULL,"
+                    + " text TEXT NOT NULL, parts INTEGER NOT NULL, time INTEGER NOT NULL,"
+                    + " follows_gap INTEGER NOT NULL DEFAULT 0,"
+                    + " whole INTEGER NOT NULL DEFAULT 0, unread INTEGER NOT NULL DEFAULT 0, UNIQUE (sender, post))",
+            "CREATE INDEX message_by_contact ON message (contact)",
+            "CREATE INDEX message_by_sender ON message (sender)",
+            "CREATE INDEX message_unread ON message (id) WHERE unread",
+            "CREATE TABLE part (message INTEGER, number INTEGER, data BLOB NOT NULL, PRIMARY KEY (message, number))",
+            "CREATE TABLE delivery (message INTEGER, person INTEGER, state TEXT NOT NULL DEFAULT 'WAITING',"
+                    + " parts_stored INTEGER NOT NULL DEFAULT 0, until INTEGER, PRIMARY KEY (message, person))",
+            "CREATE INDEX delivery_by_state ON delivery (state, person, message)");
+
+    private static final List<String> TO_VERSION_2 = List.of(
+            "ALTER TABLE contact ADD COLUMN solicited INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE contact ADD COLUMN last_number INTEGER",
+            "ALTER TABLE contact ADD COLUMN lineage BLOB",
+            "ALTER TABLE contact ADD COLUMN invitation INTEGER",
+            "ALTER TABLE member ADD COLUMN invitation INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE message ADD COLUMN number INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE message ADD COLUMN place INTEGER",
+            "ALTER TABLE delivery ADD COLUMN number INTEGER NOT NULL DEFAULT 0",
+            "UPDATE contact SET solicited = 1 WHERE id IN (SELECT person FROM delivery)",
+            "UPDATE contact SET invitation = 0 WHERE id IN (SELECT of_group FROM member)",
+            "DROP INDEX message_by_sender",
+            "CREATE INDEX message_by_sender ON message (sender, number)",
+            "CREATE INDEX message_by_group ON message (contact, group_key)",
+            "CREATE INDEX delivery_by_number ON delivery (person, number) WHERE state != 'RECEIVED'",
+            "CREATE TABLE seen (person INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL,"
+                    + " post TEXT NOT NULL, changed INTEGER NOT NULL)",
+            "CREATE INDEX seen_by_person ON seen (person)",
+            "INSERT INTO seen SELECT sender, 0, 0, post, id FROM (SELECT sender, post, id, row_number() OVER"
+                    + " (PARTITION BY sender ORDER BY id DESC) AS age FROM message WHERE whole AND sender != 0) WHERE age <= 8",
+            "CREATE TABLE tombstone (hash BLOB PRIMARY KEY, contact INTEGER NOT NULL, last_day INTEGER NOT NULL,"
+                    + " number INTEGER)",
+            "CREATE INDEX tombstone_by_contact ON tombstone (contact)");
+
+    private static final List<String> TO_VERSION_3 = List.of(
+            "ALTER TABLE contact ADD COLUMN last_tag INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE delivery ADD COLUMN previous INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE seen ADD COLUMN previous INTEGER NOT NULL DEFAULT 0");
+
+    final Database database;
+    final AddressBook book;
+    final History history;
+    final Outbox outbox;
+    final Receipts receipts;
+    final Tombstones tombstones;
+    final Groups groups;
+    private final Closeable lock;
+
+    private ChatFile(Database database, Closeable lock, InstantSource clock) {
+        this.database = database;
+        this.lock = lock;
+        book = new AddressBook(database);
+        tombstones = new Tombstones(database, clock);
+        groups = new Groups(database, book, tombstones);
+        history = new History(database, clock, tombstones);
+        receipts = new Receipts(database);
+        outbox = new Outbox(database, clock, tombstones);
+    }
+
+    static ChatFile open(Path file, InstantSource clock) throws IOException {
+        PrivateFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
+        Closeable lock = LockFile.tryLock(file.resolveSibling(file.getFileName() + ".lock"))
+                .orElseThrow(() -> new IOException("another chat has it open"));
+        Closeable opened = lock;
+        try {
+            int version = Database.versionAmong(file, VERSION, 1, 2);
+            var chat = new ChatFile(Database.open(file, version, changesSince(0)), lock, clock);
+            opened = chat;
+            if (version < VERSION) chat.upgrade(version);
+            chat.tombstones.expire();
+            return chat;
+        } catch (IOException e) {
+            opened.close();
+            throw e;
+        }
+    }
+
+    private static List<String> changesSince(int version) {
+        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3)
+                .skip(version)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private void upgrade(int version) throws IOException {
+        database.transaction(() -> {
+            for (String command : changesSince(version)) database.update(command);
+            database.update("PRAGMA user_version = " + VERSION);
+        });
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lock) {
+            database.close();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.hollowmere.chat;
+
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.sql.Database;
+
+/** How far each of our messages has come, for each of its recipients. */
+record Outbox(Database database, InstantSource clock, Tombstones tombstones) {
+    private static final String SELECT =
+            "SELECT message, person, state, parts_stored, until, number, previous FROM delivery ";
+
+    enum State {
+        WAITING,
+        /** On two of the recipient's hosts. */
+        STORED,
+        /** In the recipient's history. */
+        RECEIVED
+    }
+
+    /** {@code until} is when the first part expires. */
+    record Delivery(
+            long message, long person, State state, int partsStored, Instant until, long number, long previous) {}
+
+    /** Numbers begin at random, so that those of another machine with our keys do not meet them. */
+    void add(History.Message message, Contact person) throws IOException {
+        long last = database.number("SELECT last_number FROM contact WHERE id = ?", person.id());
+        long number = 1 + (last == Post.NO_NUMBER ? Platform.current().random().nextLong(Post.MAX_NUMBER / 2) : last);
+        database.update(
+                "INSERT INTO delivery (message, person, number, previous) SELECT ?, id, ?, last_tag FROM contact WHERE id = ?",
+                message.id(),
+                number,
+                person.id());
+        database.update(
+                "UPDATE contact SET last_number = ?, last_tag = ? WHERE id = ?",
+                number,
+                Post.tagOf(message.post()),
+                person.id());
+    }
+
+    List<Delivery> of(History.Message message) throws IOException {
+        return database.query(SELECT + "WHERE message = ?", Outbox::read, message.id());
+    }
+
+    /** False if it has been erased. */
+    boolean isStoredForAll(History.Message message) throws IOException {
+        return database.number("SELECT min(state != 'WAITING') FROM delivery WHERE message = ?", message.id()) == 1;
+    }
+
+    List<Long> waitingPeople() throws IOException {
+        return database.query("SELECT DISTINCT person FROM delivery WHERE state = 'WAITING'", row -> row.getLong(1));
+    }
+
+    long waitingMessages() throws IOException {
+        return database.number("SELECT count(DISTINCT message) FROM delivery WHERE state = 'WAITING'");
+    }
+
+    long lastMessage() throws IOException {
+        return database.number("SELECT max(message) FROM delivery");
+    }
+
+    boolean hasWaitingAfter(long message) throws IOException {
+        return database.number("SELECT max(message) FROM delivery WHERE state = 'WAITING'") > message;
+    }
+
+    Optional<Delivery> firstWaiting(long person, long fromMessage) throws IOException {
+        return database.first(
+                SELECT + "WHERE state = 'WAITING' AND person = ? AND message >= ? ORDER BY message LIMIT 1",
+                Outbox::read,
+                person,
+                fromMessage);
+    }
+
+    /** Receipts come in order, so the earlier parts are stored too. */
+    void markStored(History.Message message, long person, int part, Instant until) throws IOException {
+        database.update(
+                "UPDATE delivery SET parts_stored = ?1, state = ?2, until = min(?3, coalesce(until, ?3))"
+                        + " WHERE message = ?4 AND person = ?5 AND state = 'WAITING'",
+                part + 1,
+                (part + 1 == message.parts() ? State.STORED : State.WAITING).name(),
+                until.toEpochMilli(),
+                message.id(),
+                person);
+    }
+
+    /** The part with which to go on. It is the first again if that has expired, or is about to. */
+    int resume(Delivery delivery) throws IOException {
+        if (delivery.partsStored == 0 || delivery.until.isAfter(clock.instant().plus(Duration.ofDays(1))))
+            return delivery.partsStored;
+        database.update(
+                "UPDATE delivery SET parts_stored = 0, until = NULL WHERE message = ? AND person = ?",
+                delivery.message,
+                delivery.person);
+        return 0;
+    }
+
+    void markReceived(Post.Seen seen, Contact person) throws IOException {
+        Optional<Delivery> last = database.first(
+                SELECT + "WHERE person = ? AND message = (SELECT id FROM message WHERE sender = ? AND post = ?)",
+                Outbox::read,
+                person.id(),
+                History.SELF,
+                seen.last());
+        String mark = "UPDATE delivery SET state = 'RECEIVED' WHERE state != 'RECEIVED' AND person = ? AND ";
+        long number = last.isPresent()
+                ? last.get().number
+                : tombstones.numberOf(Tombstones.ofDelivery(person.id(), seen.last()));
+        if (number != Post.NO_NUMBER)
+            database.update(mark + "number BETWEEN ? AND ?", person.id(), number - seen.count() + 1, number);
+        else if (last.isPresent()) database.update(mark + "message = ?", person.id(), last.get().message);
+    }
+
+    private static Delivery read(ResultSet row) throws SQLException {
+        return new Delivery(
+                row.getLong(1),
+                row.getLong(2),
+                State.valueOf(row.getString(3)),
+                row.getInt(4),
+                Instant.ofEpochMilli(row.getLong(5)),
+                row.getLong(6),
+                row.getLong(7));
+    }
+}

@@ -1,0 +1,36 @@
+package org.hollowmere.chat;
+
+import org.hollowmere.text.Problem;
+import org.jspecify.annotations.Nullable;
+
+/** Where a chat's lines come from and go. One thread reads while another shows. */
+public interface Screen {
+    /** What every row of a text begins with, after its first. */
+    String MARGIN = "    | ";
+
+    /** Null at the end of the input. */
+    @Nullable
+    String readLine() throws Problem;
+
+    /** It fails rather than lose the text. */
+    void show(String text) throws Problem;
+
+    /** Makes the lines of a message fit, so that none begins a row without the {@link #MARGIN}. */
+    String layOut(String message);
+
+    /** For the person, and not for a program that reads what is shown. */
+    default void note(String text) throws Problem {
+        show(text);
+    }
+
+    /** If not, what arrives stays unread. */
+    default boolean showsMail() {
+        return true;
+    }
+
+    /** The name of whoever is chosen, or empty. */
+    default void setPrompt(String name) {}
+
+    /** If not, a mistake ends the chat, since the lines after it were written in ignorance of it. */
+    boolean isInteractive();
+}

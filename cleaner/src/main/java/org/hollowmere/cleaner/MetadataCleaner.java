@@ -1,0 +1,87 @@
+package org.hollowmere.cleaner;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.cleaner.formats.Finding;
+import org.hollowmere.cleaner.formats.Format;
+import org.hollowmere.cleaner.formats.Job;
+import org.hollowmere.cleaner.formats.NameSearch;
+import org.hollowmere.cleaner.formats.Report;
+import org.hollowmere.cleaner.formats.Verdict;
+
+/** Reads a file once, from start to end, and says what can be sent of it. Closing it stops any work that is under way. */
+public final class MetadataCleaner implements AutoCloseable {
+    private final Set<CleanerProcess> running = ConcurrentHashMap.newKeySet();
+
+    /** It fails only if the file cannot be read, or has another length. */
+    public Screening screen(long length, InputStream content) throws IOException {
+        return read(length, content, true);
+    }
+
+    /** For an original that is to be sent whatever it gives away: only its ending and its version are found. */
+    public Screening identify(long length, InputStream content) throws IOException {
+        return read(length, content, false);
+    }
+
+    /**
+     * Searches what is about to be {@code sent} of a file for the names that were removed from the others. If it has any that
+     * its owner has not been told of, the result takes the place of {@code file}, and awaits consent.
+     */
+    public Optional<Screening> checkAgainst(List<Screening> all, Screening file, Attachment sent) throws IOException {
+        var names = new LinkedHashSet<String>();
+        for (Screening other : all) names.addAll(NameSearch.namesIn(other.findings()));
+        NameSearch.namesIn(file.findings()).forEach(names::remove);
+        file.namesOfOthers().forEach(names::remove);
+        if (names.isEmpty() || !NameSearch.canSearch(file.ending())) return Optional.empty();
+        List<String> found = file.cleaned().isEmpty()
+                ? NameSearch.find(List.copyOf(names), file.ending(), sent.stream())
+                : search(new Job(Job.Kind.SEARCH, file.ending(), List.copyOf(names)), sent);
+        return found.isEmpty() ? Optional.empty() : Optional.of(file.withNamesOfOthers(found));
+    }
+
+    @Override
+    public void close() {
+        running.forEach(CleanerProcess::close);
+    }
+
+    /** Unpacking a copy can take more memory than this process has. */
+    private List<String> search(Job job, Attachment copy) throws IOException {
+        var process = new CleanerProcess(job, copy.length());
+        running.add(process);
+        try (process;
+                InputStream content = copy.stream()) {
+            for (long at = 0; at < copy.length(); at += Format.PREFIX_LENGTH)
+                process.write(content.readNBytes(Format.PREFIX_LENGTH));
+            Report report = process.report();
+            if (report.verdict().isHeldBack()) throw new IOException("the copy could not be searched");
+            return report.findings().stream().map(Finding::value).toList();
+        } finally {
+            running.remove(process);
+        }
+    }
+
+    private Screening read(long length, InputStream content, boolean clean) throws IOException {
+        var version = new FileVersion(length);
+        byte[] bytes = version.readNext(content);
+        Format format = Format.of(bytes);
+        if (clean ? format.verdictAsItIs().isPresent() : !format.isContainer()) {
+            while (bytes.length > 0) bytes = version.readNext(content);
+            return new Screening(
+                    Report.of(format.verdictAsItIs().orElse(Verdict.UNKNOWN_KIND), format), version, List.of());
+        }
+        var process = new CleanerProcess(clean ? Job.CLEAN : Job.IDENTIFY, length);
+        running.add(process);
+        try (process) {
+            for (; bytes.length > 0; bytes = version.readNext(content)) process.write(bytes);
+            return process.answer(format, version);
+        } finally {
+            running.remove(process);
+        }
+    }
+}

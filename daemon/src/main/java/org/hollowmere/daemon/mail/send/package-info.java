@@ -1,2 +1,0 @@
-/** Sending to drops: streams whose messages are sealed into letters, and written to the owner's hosts. It uses {@code drop} and {@code hosts}. */
-package org.hollowmere.daemon.mail.send;

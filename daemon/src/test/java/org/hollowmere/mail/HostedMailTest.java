@@ -1,0 +1,1513 @@
+package org.hollowmere.mail;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.hollowmere.mail.box.MailStore.Verdict.DISK_FULL;
+import static org.hollowmere.mail.box.MailStore.Verdict.LATE;
+import static org.hollowmere.mail.box.MailStore.Verdict.OVER_QUOTA;
+import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.fixture.LoneRouter;
+import org.hollowmere.mail.box.Import;
+import org.hollowmere.mail.box.MailStore;
+import org.hollowmere.mail.box.MailStore.Arrival;
+import org.hollowmere.mail.box.Move;
+import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.box.Stamp;
+import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.box.StreamLabels;
+import org.hollowmere.mail.hosts.HostedStorage;
+import org.hollowmere.mail.hosts.MailFormat;
+import org.hollowmere.mail.hosts.MailPolicy;
+import org.hollowmere.mail.hosts.Revocation;
+import org.hollowmere.mail.hosts.Token;
+import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.store.FakeGroup;
+import org.hollowmere.store.FakeTransports;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.disk.Writer;
+import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
+@Tag("slow")
+@Timeout(240)
+class HostedMailTest extends MailStories {
+    private static final String INCOMING = StreamLabels.of(1);
+
+    private final Seed keys = Seed.generate(new SecureRandom());
+    private final FakeTransports network = new FakeTransports();
+    private final List<Token> newerTokens = new CopyOnWriteArrayList<>();
+    /** Less than some stories store. */
+    private final AtomicLong cacheRoom = new AtomicLong(QUOTA / 2);
+
+    private volatile long hostQuota = 1L << 40;
+    private FakeGroup group;
+    private View firstHosts;
+    private Path folder;
+    private volatile Address caller = Mail.sender(0);
+
+    @BeforeEach
+    void found(@TempDir Path hosts) throws Exception {
+        folder = hosts;
+        group = new FakeGroup(folder, network, Seed.generate(new SecureRandom()), 3, key -> {
+            var policy = new MailPolicy(key.view().group(), hostQuota);
+            policy.onOnline(network.join());
+            return policy;
+        });
+        for (int host = 0; host < 3; host++) {
+            try (var disk =
+                    new Importer(group.disk(host), group.key(host), new MailPolicy(GroupId.of(group.root), 0))) {
+                disk.found();
+            }
+            group.start(host);
+        }
+        group.awaitServing(0, 1, 2);
+        firstHosts = group.seatings();
+        network.timeouts = new Timeouts(
+                Duration.ofMillis(200),
+                network.timeouts.straggler(),
+                network.timeouts.response(),
+                network.timeouts.outage());
+        store = new MailStore(open());
+    }
+
+    @AfterEach
+    void stopHosts() throws IOException {
+        group.close();
+    }
+
+    @Override
+    Storage open() {
+        return open(keys, Token.issue(group.root, firstHosts, "tenant", quota));
+    }
+
+    @Override
+    void freezeDuringTheNextWrite() {
+        isLateArrivalJudged = false;
+        network.tap = (from, _, _) -> {
+            // The last write may only now be reaching its third host.
+            if (from.equals(caller) && isLateArrivalJudged) clock.set(2 * MINUTE);
+        };
+    }
+
+    @Override
+    void setErasingFails(boolean fails) {
+        network.tap = (from, _, request) -> {
+            if (fails && from.equals(caller) && writes(request, it -> it.isTombstone() || isVoid(it)))
+                throw new IOException("cut");
+        };
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, old", "1, empty", "2, replaced"})
+    void aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline(int host, String disk) throws Exception {
+        store(keyed(1, "read"), stored("a", 0, "read too"));
+        Path old = group.snapshot(host);
+        removeAll(0);
+        cutOff((host + 1) % 3); // So the host that loses its disk has one of only two copies.
+        assertThat(store(stored("a", 1, "read as well"), stored("a", 2, "confirmed")))
+                .containsOnly(SAFE);
+        readAndRemove("a", 1);
+
+        if (disk.equals("old")) group.restore(host, old);
+        else group.wipe(host);
+        int next = disk.equals("replaced") ? group.replace(host, false) : host;
+        group.start(next);
+        cutOff(-1);
+        group.awaitServing(next);
+        group.kill((host + 2) % 3);
+
+        reopen();
+        store(keyed(1, "sent again"));
+        assertThat(texts()).containsExactly("confirmed");
+        assertThat(store.storage().continuity().warning("box")).isEmpty();
+        assertThat(newerTokens.getLast().view().hosts()).contains(group.address(next));
+    }
+
+    @Test
+    void oneHostConfirmsNothingAndShowsNothing() throws Exception {
+        store(stored("a", 0, "confirmed"));
+        group.kill(0);
+        group.kill(1);
+
+        assertThat(store(hurried(stored("b", 0, "refused")))).containsExactly(LATE);
+        assertThatThrownBy(store.storage()::probe).hasMessageContaining("Fewer than two mail hosts");
+        assertThatThrownBy(this::texts).hasMessageContaining("Fewer than two mail hosts");
+
+        group.start(0);
+        group.start(1);
+        group.awaitServing(0, 1, 2);
+        store.retractUnconfirmed();
+        reopen();
+        assertThat(texts()).containsExactly("confirmed");
+    }
+
+    @Test
+    void aSecondListingFetchesNothingAndTheMemoryIsGivenBack() throws Exception {
+        store(stored(INCOMING, 0, "of an earlier run"));
+        reopen();
+        assertThat(texts()).hasSize(1);
+        store(stored(INCOMING, 1, "read"), stored("b", 0, "unread"));
+        readAndRemove(INCOMING, 1);
+        network.tap = (from, _, _) -> {
+            if (from.equals(caller)) throw new IOException("cut");
+        };
+
+        assertThat(texts()).containsExactly("unread");
+        store.close();
+        assertThat(cacheRoom).hasValue(QUOTA / 2);
+    }
+
+    @Test
+    void mailThatOutgrowsTheMemoryIsAllShownInOrder() throws Exception {
+        quota = 8 * QUOTA;
+        reopen();
+        var random = new Random(1);
+        var unread = new ArrayList<String>();
+        for (int seq = 0; seq < 60; seq++) {
+            unread.add(seq + "x".repeat(random.nextInt(100_000)));
+            store(stored("a", seq, unread.getLast()));
+            if (random.nextInt(4) > 0) continue;
+            assertThat(texts().equals(unread)).as("at " + seq).isTrue();
+            unread.subList(0, random.nextInt(Math.min(4, unread.size()))).clear();
+            if (seq >= unread.size()) store.remove(Map.of("a", (long) seq - unread.size()), Long.MAX_VALUE, start);
+        }
+    }
+
+    @Test
+    void aHostThatHasMissedAnAckDoesNotBringItsMessageBack() throws Exception {
+        store(stored("a", 0, "read"), stored("b", 0, "unread"));
+        awaitSameRecords();
+        cutOff(0);
+        readAndRemove("a", 0);
+
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || to.equals(group.address(1))) throw new IOException("cut");
+        };
+        reopen();
+
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    /** Its router was killed while it wrote, and only one host has it. */
+    @Test
+    void aMessageThatHasBeenShownIsOnTwoHosts() throws Exception {
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
+        };
+        assertThat(store(hurried(keyed(1, "on one host")))).containsExactly(LATE);
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || to.equals(group.address(2))) throw new IOException("cut");
+        };
+        reopen();
+        store(keyed(1, "sent again"));
+        assertThat(texts()).hasSize(1);
+        store.remove(Map.of(), 0, start);
+
+        group.kill(0);
+        cutOff(-1);
+        reopen();
+
+        assertThat(texts()).hasSize(1);
+    }
+
+    @Test
+    void aFailedMessageThatAReaderHasNotFoundDoesNotAppearLater() throws Exception {
+        leaveOnACutOffHost(keyed(1, "failed"));
+        assertThat(texts()).isEmpty();
+
+        healAndReopen();
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void norAtARouterThatHadReadTheNotesBefore() throws Exception {
+        leaveOnACutOffHost(stored(INCOMING, 0, "failed"));
+        try (var twin = new MailStore(open())) {
+            twin.remove(Map.of(), 0, start);
+            assertThat(texts()).isEmpty();
+            healAndReopen();
+            network.daysAhead = 1;
+
+            assertThat(Mail.texts(twin)).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Hosts that can write nothing cannot record that a parcel was absent")
+    void norIfTheHostsHadNoRoomForTheClosing() throws Exception {
+        leaveOnACutOffHost(stored(INCOMING, 0, "failed"));
+        Storage hosted = store.storage();
+        var full = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    if (!method.getName().equals("writeClosing")) return method.invoke(hosted, arguments);
+                    throw new StorageFailure(StorageFailure.Kind.DISK_FULL, "The hosts are full.", "Wait.");
+                });
+        try (var run = new MailStore(full)) {
+            Mail.read(run);
+        }
+        healAndReopen();
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void norDoesItTakeThePlaceOfItsResend() throws Exception {
+        leaveOnACutOffHost(keyed(1, "failed"));
+        assertThat(storeAt(MINUTE, keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("sent again");
+
+        healAndReopen();
+
+        assertThat(texts()).containsExactly("sent again");
+    }
+
+    @Test
+    void norIfItWasNotYetDueWhenItsResendWasShown() throws Exception {
+        leaveOnACutOffHost(keyed(1, "failed"), HOUR);
+        assertThat(storeAt(HOUR, keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("sent again");
+
+        healAndReopen();
+
+        assertThat(texts()).containsExactly("sent again");
+        removeAll(HOUR);
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aFailedMessageThatFallsDueWhileAReaderWaitsDoesNotAppearLater() throws Exception {
+        leaveOnACutOffHost(stored("a", 0, "failed"), HOUR);
+        assertThat(texts()).isEmpty();
+        assertThat(store.hasOpenLogs()).isTrue();
+        network.daysAhead = 1;
+        store.closeOtherLogs();
+        assertThat(store.hasOpenLogs()).isFalse();
+
+        healAndReopen();
+
+        assertThat(texts()).isEmpty();
+        assertThat(store.storage().list(Storage.Section.PARCELS, Position.START).items())
+                .isEmpty();
+    }
+
+    @Test
+    void mailThatAnUnnoticedRouterConfirmsBeforeItIsDueIsShownAndOutlastsTheClosing() throws Exception {
+        for (int seq = 0; seq < 4; seq++) store(stored("a", seq, "x".repeat(20_000)));
+        try (var next = new MailStore(open())) {
+            MailStore.Pass pass = next.newPass();
+            while (!pass.read().isEmpty()) {}
+            assertThat(storeAt(MINUTE, stored(INCOMING, 0, "confirmed"))).containsExactly(SAFE);
+            network.daysAhead = 1;
+
+            next.closeOtherLogs();
+
+            assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly(INCOMING);
+        }
+        reopen();
+        assertThat(texts()).hasSize(5).endsWith("confirmed");
+    }
+
+    @Test
+    void aWaitingReaderIsShownWhatAnotherRunStoresInItsFirstMinute(@TempDir Path data) throws Exception {
+        var reader = new FakeReader();
+        try (Daemon daemon = LoneRouter.start(data);
+                var next = new MailStore(open())) {
+            assertThat(Mail.texts(next)).isEmpty();
+            assertThat(storeAt(HOUR, stored("a", 0, "in time"))).containsExactly(SAFE);
+            Mailbox mailbox = Mail.online(daemon.loop(), daemon.directory(), "box", next);
+
+            daemon.loop().execute(() -> mailbox.attach(reader));
+
+            assertThat(reader.shown.take().stream()).isEqualTo("a");
+        }
+    }
+
+    @Test
+    void aClockThatWasAheadMakesNoConfirmedMailVoid() throws Exception {
+        var hosts = (HostedStorage) store.storage();
+        assertThatThrownBy(() -> hosts.writeClosing(network.now() + HOUR, new byte[9]))
+                .isInstanceOf(StorageFailure.class);
+        network.daysAhead = 1;
+        assertThat(texts()).isEmpty();
+        network.daysAhead = 0;
+        reopen();
+
+        assertThat(storeAt(MINUTE, stored("a", 0, "the closing would exclude it")))
+                .containsExactly(LATE);
+    }
+
+    @Test
+    void noHostBeginsToStoreAMessageAfterItsDeadline() throws Exception {
+        assertThat(storeAt(-2 * MINUTE, stored("a", 0, "held up on its way"))).containsExactly(LATE);
+
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void hostsHoldNeitherTheMailNorAnyAddress() throws Exception {
+        Address sender = Seed.generate(new SecureRandom()).address(new SodiumCrypto());
+        var message = new StoredMessage("a secret label", 0, sender, Bytes.ascii("meet at nine"));
+        store(new Arrival(message, Bytes.ascii("a secret key"), Mail.deadline(() -> 0)));
+        awaitSameRecords();
+
+        String owner = new String(keys.address(new SodiumCrypto()).reveal(), ISO_8859_1);
+        assertThat(Mail.everythingIn(folder))
+                .doesNotContain("secret", "meet at nine", owner, new String(sender.reveal(), ISO_8859_1));
+    }
+
+    @Test
+    void mailboxesOfOneTokenShareItsQuotaAndNothingElse() throws Exception {
+        String big = "x".repeat(QUOTA * 2 / 3);
+        store(stored("a", 0, big));
+        Seed otherKeys = Seed.generate(new SecureRandom());
+
+        try (var other = new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "tenant", QUOTA)))) {
+            assertThat(Mail.texts(other)).isEmpty();
+            assertThat(other.store(List.of(stored("a", 0, big)), start, _ -> {}))
+                    .containsExactly(OVER_QUOTA);
+        }
+        try (var other = new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "another", QUOTA)))) {
+            assertThat(other.store(List.of(stored("a", 0, big)), start, _ -> {}))
+                    .containsExactly(SAFE);
+        }
+    }
+
+    @Test
+    void aFullHostRefusesMailAndCanStillBeEmptied() throws Exception {
+        hostQuota = QUOTA / 2;
+        for (int host = 0; host < 3; host++) {
+            group.restart(host);
+            group.awaitServing(host);
+        }
+        String big = "x".repeat(QUOTA / 3);
+        assertThat(store(Mail.withKey(stored("a", 0, big), "key"))).containsExactly(SAFE);
+        awaitSameRecords();
+
+        assertThat(store(stored(StreamLabels.next(), 0, big))).containsExactly(DISK_FULL);
+        assertThat(store.hasUnconfirmed())
+                .as("a refusal leaves nothing to erase")
+                .isFalse();
+        readAndRemove("a", 0);
+        assertThat(store(stored("b", 0, big))).containsExactly(SAFE);
+    }
+
+    @Test
+    void oldTombstonesGoAndAnOlderDiskStillBringsNothingBack() throws Exception {
+        long longAgo = -Duration.ofDays(9).toMillis();
+        network.daysAhead = -9;
+        for (int seq = 0; seq < 20; seq++) storeAt(longAgo, stored("a", seq, "read"));
+        storeAt(longAgo + 2 * HOUR, stored("b", 0, "unread"));
+        awaitSameRecords();
+        Path old = group.snapshot(0);
+        network.daysAhead = 0;
+
+        readAndRemove("a", 19);
+        awaitSameRecords();
+        // Eight floors, the closing, a used label, and the unread parcel with its note and maybe its signed list.
+        assertThat(group.host(1).status().records()).isLessThan(14);
+
+        group.restore(0, old);
+        group.start(0);
+        group.awaitServing(0);
+        awaitSameRecords();
+        reopen();
+        assertThat(texts()).containsExactly("unread");
+        assertThat(group.host(0).status().records()).isLessThan(14);
+    }
+
+    @Test
+    void twoRoutersWithTheSameKeysLoseNothingOfEachOthers() throws Exception {
+        MailStore.Pass pass = store.newPass();
+        store(stored("a", 0, "here"));
+        assertThat(pass.read()).hasSize(1);
+        try (var twin = new MailStore(open())) {
+            assertThat(twin.store(List.of(stored(INCOMING, 0, "there")), start - MINUTE / 2, _ -> {}))
+                    .containsExactly(SAFE);
+        }
+
+        store.storage().forgetWhatIsKnown();
+        pass.lookAgain();
+
+        assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly(INCOMING);
+        assertThat(pass.read()).isEmpty();
+    }
+
+    @Test
+    void aParcelThatWasOnItsWayWhenAPagePassedItComesBeforeItsSuccessor() throws Exception {
+        var isWriting = new CompletableFuture<Boolean>();
+        var released = new CompletableFuture<Boolean>();
+        network.tap = (_, _, request) -> {
+            if (request.length < 100_000) return;
+            isWriting.complete(true);
+            released.join();
+        };
+        Arrival file = stored(INCOMING, 0, "x".repeat(100_000));
+        var verdicts = CompletableFuture.supplyAsync(() -> storeAt(HOUR, file), Thread::startVirtualThread);
+        isWriting.join();
+        for (int other = 2; other < 6; other++) storeAt(HOUR, stored(StreamLabels.of(other), 0, "x".repeat(7000)));
+        try (var twin = new MailStore(open())) {
+            MailStore.Pass pass = twin.newPass();
+            var shown = new ArrayList<>(pass.read());
+            released.complete(true);
+            assertThat(verdicts.join()).containsExactly(SAFE);
+            storeAt(
+                    HOUR,
+                    new Arrival(
+                            stored(INCOMING, 1, "caption").stored(),
+                            file.key(),
+                            file.deadline(),
+                            0,
+                            file.lastParcel()));
+
+            while (shown.addAll(pass.read())) {}
+
+            assertThat(shown)
+                    .map(MailStore.Shown::message)
+                    .filteredOn(it -> it.stream().equals(INCOMING))
+                    .map(StoredMessage::seq)
+                    .containsExactly(0L, 1L);
+        } finally {
+            released.complete(true);
+        }
+    }
+
+    @Test
+    void twoRoutersDoNotEachEraseTheOthersCopyOfAMessage() throws Exception {
+        try (var twin = new MailStore(open())) {
+            for (MailStore run : List.of(store, twin)) assertThat(run.warmUp()).isTrue();
+            for (MailStore run : List.of(store, twin))
+                assertThat(run.store(List.of(keyed(1, "precious")), start + MINUTE, _ -> {}))
+                        .containsExactly(SAFE);
+            for (MailStore run : List.of(store, twin)) {
+                run.lookAgain();
+                assertThat(Mail.texts(run)).containsExactly("precious");
+            }
+            for (MailStore run : List.of(store, twin)) run.remove(Map.of(), 0, start);
+        }
+        reopen();
+        assertThat(texts()).containsExactly("precious");
+
+        removeAll(0);
+        assertThat(store.storage().list(Storage.Section.PARCELS, Position.START).items())
+                .isEmpty();
+    }
+
+    @Test
+    void aCopyThatAnotherRouterHidIsNotShownAfterItsOwnReadersAck() throws Exception {
+        try (var twin = new MailStore(open())) {
+            assertThat(twin.warmUp()).isTrue();
+            storeAt(MINUTE, Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "read too"));
+            assertThat(texts()).hasSize(2);
+            twin.store(List.of(Mail.withKey(stored("b", 0, "read"), "key")), start + MINUTE, _ -> {});
+            assertThat(Mail.texts(twin)).containsExactly("read", "read too");
+        }
+        reopen();
+        store.remove(Map.of(INCOMING, 1L), 0, start);
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aNewReaderIsNotShownWhatWasAcknowledgedAtAnUnnoticedRouter(@TempDir Path data) throws Exception {
+        storeAt(HOUR, stored(INCOMING, 0, "read"), stored(StreamLabels.of(2), 0, "unread"));
+        assertThat(texts()).hasSize(2);
+        try (var twin = new MailStore(open())) {
+            twin.remove(Map.of(INCOMING, 0L), 0, start);
+        }
+        var reader = new FakeReader();
+        try (Daemon daemon = LoneRouter.start(data)) {
+            Mailbox mailbox = Mail.online(daemon.loop(), daemon.directory(), "box", store);
+
+            daemon.loop().execute(() -> mailbox.attach(reader));
+
+            assertThat(reader.shown.take().data()).asString().isEqualTo("unread");
+        }
+    }
+
+    @Test
+    void anAckFindsWhatAnotherRouterHasStoredSinceThisOneLooked() throws Exception {
+        assertThat(store.warmUp()).isTrue();
+        try (var twin = new MailStore(open())) {
+            assertThat(twin.store(List.of(stored(INCOMING, 0, "read")), start + MINUTE, _ -> {}))
+                    .containsExactly(SAFE);
+        }
+        store.remove(Map.of(INCOMING, 0L), 0, start);
+
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void anAckThatIsSentAgainDoesNotNameAnotherRoutersStream() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        readAndRemove("1", 0);
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        store.lookAgain();
+
+        readAndRemove("1", 0);
+
+        reopen();
+        assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    void norAfterARestart() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        assertThat(texts()).hasSize(1);
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        for (int run = 0; run < 2; run++) {
+            store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+            reopen();
+        }
+        assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    void norOneThatWasStoredAfterTheFirstAck() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        readAndRemove("1", 0);
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        reopen();
+
+        assertThat(Mail.read(store)).map(it -> it.message().stream()).allMatch(StreamLabels::isRouters);
+        assertThat(store.remove(Map.of("1", 0L), Long.MAX_VALUE, start)).containsValue(MailStore.AckResult.AMBIGUOUS);
+        assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    void norOneThatTookTheLabelWhereTheFirstAckWasDone() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "own"));
+        store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+        reopen();
+        storeAt(MINUTE, stored(1L, 0, "for the other reader"));
+        reopen();
+
+        store.remove(Map.of("1", 0L), 0, start);
+
+        assertThat(texts()).containsExactly("for the other reader");
+    }
+
+    @Test
+    void norIfTheFirstAnswerWasShownAndThenTakenBack() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(storeAt(MINUTE, Mail.forReader(1, late(stored(1L, 0, "late")))))
+                .containsExactly(LATE);
+        try (var twin = new MailStore(open())) {
+            assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
+        }
+        store.retractUnconfirmed();
+        assertThat(storeAt(MINUTE, Mail.forReader(2, stored(1L, 0, "for the next reader"))))
+                .containsExactly(SAFE);
+        reopen();
+
+        store.remove(Map.of("1", 0L), 0, start);
+
+        assertThat(texts()).containsExactly("for the next reader");
+    }
+
+    @Test
+    void anAckUnderAReadersLabelCountsIfOnlyAnotherRouterHasShownTheMessage() throws Exception {
+        storeAt(MINUTE, stored(1L, 0, "read"));
+        try (var twin = new MailStore(open())) {
+            assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
+        }
+
+        store.remove(Map.of("1", 0L), 0, start);
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aBackupThatIsRefusedLeavesAMailboxWithItsHosts(@TempDir Path here) throws Exception {
+        var directory = new DataDirectory(here);
+        var files = new MailFiles(directory, QUOTA);
+        Token token = Token.issue(group.root, firstHosts, "tenant", quota);
+        try (var hosted = new MailStore(moveWith(files, token))) {
+            hosted.store(List.of(stored("a", 0, "hosted")), start, _ -> {});
+        }
+        revoke();
+        awaitSameRecords();
+        Mail.put(directory.mailFile("box"), stored("b", 0, "in the backup"));
+
+        try (var hosted = new MailStore(moveWith(files, token))) {
+            assertThat(Mail.texts(hosted)).containsExactly("hosted");
+        }
+        assertThat(files.plan("box", Placement.AS_BEFORE).token()).isNotNull();
+        assertThat(Mail.everythingIn(here)).contains("in the backup");
+    }
+
+    @Test
+    void aTokenThatTheDiskHasRefusedIsSavedLater(@TempDir Path here) throws Exception {
+        var directory = new DataDirectory(here);
+        var unsaved = new CopyOnWriteArrayList<String>();
+        var files = new MailFiles(directory, QUOTA, unsaved::add);
+        try (Storage hosted = moveWith(files, Token.issue(group.root, firstHosts, "tenant", quota))) {
+            Files.createDirectory(directory.hostsFile("box"));
+            hosted.probe();
+        }
+        assertThat(unsaved).containsExactly("box").isEqualTo(files.unsavedNames());
+        assertThat(files.saveAgain("box")).isFalse();
+
+        Files.delete(directory.hostsFile("box"));
+
+        assertThat(files.saveAgain("box")).isTrue();
+        assertThat(files.plan("box", Placement.AS_BEFORE).token()).isNotNull();
+    }
+
+    @Test
+    void anAckSparesAnotherRoutersStreamWithTheSameLabel() throws Exception {
+        MailStore.Pass pass = store.newPass();
+        assertThat(store.readersLabels(9)).isEmpty();
+        try (var twin = new MailStore(open())) {
+            twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
+        }
+        storeAt(MINUTE, stored(1L, 0, "own"), stored(1L, 1, "own too"));
+        pass.lookAgain();
+        String other = pass.read().getFirst().message().stream();
+        List<MailStore.Shown> own = pass.read();
+        assertThat(own).map(it -> it.message().label()).containsExactly(1L, 1L);
+        own.forEach(it -> pass.onShown(it.message()));
+
+        store.remove(Map.of("1", 1L), Long.MAX_VALUE, start);
+
+        reopen();
+        assertThat(texts()).containsExactly("for the other reader");
+        assertThat(other).matches(StreamLabels::isRouters);
+        store.remove(Map.of(other, 0L), 0, start);
+        assertThat(texts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"full", "revoked", "revoked meanwhile", "revoked meanwhile and deleted"})
+    void aMoveThatIsRefusedLeavesOneCopyThatCanMoveLater(String why, @TempDir Path here) throws Exception {
+        var directory = new DataDirectory(here);
+        var files = new MailFiles(directory, 4 * QUOTA);
+        String big = "x".repeat(QUOTA * 2 / 3);
+        try (var old = new MailStore(files.openOneCopy(files.plan("box", Placement.ONE_COPY)))) {
+            old.store(
+                    List.of(
+                            stored("a", 0, "read"),
+                            stored("b", 0, "read too"),
+                            stored("b", 1, "unread"),
+                            stored("c", 0, big),
+                            stored("c", 1, big),
+                            stored("c", 2, "last")),
+                    start,
+                    _ -> {});
+        }
+        quota = 2 * QUOTA;
+        reopen();
+        Token token = Token.issue(group.root, firstHosts, "tenant", quota);
+        if (why.contains("meanwhile")) {
+            var longWrites = new AtomicLong();
+            network.tap = (from, _, request) -> {
+                if (from.equals(caller) && request.length > big.length()) longWrites.incrementAndGet();
+                if (from.equals(caller) && longWrites.get() > 0) throw new IOException("cut");
+            };
+            assertThatThrownBy(() -> moveWith(files, token)).hasMessageContaining("mail hosts");
+            cutOff(-1);
+        }
+        if (why.equals("full")) for (int seq = 0; seq < 2; seq++) store(stored("of another mailbox", seq, big));
+        else revoke();
+        awaitSameRecords();
+
+        assertThatThrownBy(() -> moveWith(files, token)).hasMessageContaining(why.equals("full") ? "quota" : "revoked");
+
+        MailFiles.Plan plan = files.plan("box", Placement.AS_BEFORE);
+        assertThat(plan.token()).isNull();
+        try (Storage hosted = open(plan.keys(), token)) {
+            assertThat(hosted.list(Storage.Section.PARCELS, Position.START).items())
+                    .as("what uses the quota")
+                    .isEmpty();
+        }
+        try (var old = new MailStore(files.openOneCopy(plan))) {
+            assertThat(Mail.texts(old)).hasSize(6);
+            old.remove(Map.of("a", 0L, "b", 0L, "c", 1L), 0, start);
+            if (why.endsWith("deleted")) old.remove(Map.of("b", 1L, "c", 2L), 0, start);
+        }
+        if (why.endsWith("deleted")) files.delete("box");
+        try (var moved = new MailStore(moveWith(files, Token.issue(group.root, firstHosts, "another", quota)))) {
+            assertThat(Mail.texts(moved)).isEqualTo(why.endsWith("deleted") ? List.of() : List.of("unread", "last"));
+        }
+    }
+
+    @Test
+    void aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead() throws Exception {
+        quota = 64 * QUOTA;
+        reopen();
+        for (int i = 0; i < 32; i++) store(stored("a", i, "x".repeat(QUOTA)));
+        reopen();
+        var requests = new CopyOnWriteArrayList<Request>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller)) requests.add(parse(request));
+        };
+
+        assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
+        assertThat(requests)
+                .hasOnlyElementsOfType(Request.Put.class)
+                .as("the parcel, and maybe its signed list")
+                .hasSizeLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void aMailboxWithOneCopyMovesWithItsKeysAndAcks(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        Mail.put(file, Mail.withKey(stored("a", 0, "read"), "key"));
+        try (MailStore old = Mail.open(file)) {
+            old.store(
+                    List.of(Mail.withKey(stored("b", 0, "read too"), "other"), stored("b", 1, "unread")),
+                    start,
+                    _ -> {});
+            Mail.read(old);
+            old.remove(Map.of("a", 0L, "b", 0L), Long.MAX_VALUE, start);
+
+            for (int tries = 0; tries < 2; tries++) ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+
+        store(Mail.withKey(stored("c", 0, "sent again"), "other"));
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aRecordThatIsChangedOrOfAnotherGroupDoesNotVerify() throws Exception {
+        var sent = new CopyOnWriteArrayList<byte[]>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller) && parse(request) instanceof Request.Put put) sent.addAll(put.records());
+        };
+        store(stored(StreamLabels.next(), 0, "x"));
+        byte[] record = sent.getFirst();
+        var format = new MailFormat(firstHosts.group());
+        assertThat(format.verify(record).isTombstone()).isFalse();
+
+        assertThatThrownBy(() -> new MailFormat(GroupId.of(keys)).verify(record))
+                .isInstanceOf(Malformed.class);
+        for (int at = 0; at < record.length; at++) {
+            byte[] changed = record.clone();
+            changed[at] ^= 1;
+            assertThatThrownBy(() -> format.verify(changed)).isInstanceOf(Malformed.class);
+        }
+    }
+
+    /** Its router was killed while it took back a batch, and only one host has the void. */
+    @Test
+    void aResendIsNotConfirmedByAMessageThatIsBeingTakenBack() throws Exception {
+        reopenWithAVoidOnlyAtAHostThatIsCutOff();
+        store.warmUp();
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+
+        cutOff(-1);
+        awaitSameRecords();
+        reopen();
+
+        assertThat(texts()).hasSize(1);
+    }
+
+    @Test
+    void aRouterThatComesBackDoesNotTakeBackWhatItsSuccessorReliesOn() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        awaitSameRecords();
+        try (var successor = new MailStore(open())) {
+            assertThat(successor.store(List.of(keyed(1, "sent again")), start + MINUTE, _ -> {}))
+                    .containsExactly(SAFE);
+            assertThat(Mail.texts(successor)).hasSize(1);
+            successor.remove(Map.of(), 0, start + MINUTE);
+        }
+
+        store.retractUnconfirmed();
+        reopen();
+
+        assertThat(texts()).hasSize(1);
+    }
+
+    @Test
+    void aCopyFromBeforeTheMoveCanMoveAgain(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        try (MailStore old = Mail.open(file)) {
+            old.store(List.of(stored("a", 0, "read"), stored("b", 0, "unread")), start, _ -> {});
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+            readAndRemove("a", 0);
+            reopen();
+
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void newMailGoesBehindMovedMailWhateverTheClockSays(@TempDir Path here) throws Exception {
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            old.store(List.of(stored("a", 0, "first")), start + 5_000, _ -> {});
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+        store(stored("b", 0, "second"));
+        reopen();
+
+        assertThat(texts()).containsExactly("first", "second");
+    }
+
+    @Test
+    void oldMailMovesToHostsThatAnotherMachineHasUsed(@TempDir Path here) throws Exception {
+        store(stored("a", 0, "read"));
+        readAndRemove("a", 0);
+        store.sweep(start);
+        Path file = here.resolve("box.db");
+        Mail.put(file, stored("b", 0, "unread"));
+
+        try (MailStore old = Mail.open(file)) {
+            ((HostedStorage) store.storage()).copyFrom(old.storage());
+        }
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void evenIfThatMachineRaisesTheFloorMeanwhile(@TempDir Path here) throws Exception {
+        Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "unread"));
+        Storage hosted = store.storage();
+        var raced = (Move.Hosts) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    Object result = method.invoke(hosted, arguments);
+                    if (method.getName().equals("floor") && arguments[0] == Storage.Section.PARCELS)
+                        hosted.compact(start - 48 * HOUR);
+                    return result;
+                });
+
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            if (catchThrowable(() -> Move.copy(old.storage(), raced)) != null) move(old);
+        }
+
+        reopen();
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aMoveThatIsResumedPinsNoResendOfWhatHadMoved(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        Mail.put(file, Mail.withKey(stored(StreamLabels.of(2), 0, "tip"), "key"));
+        Mail.put(
+                file,
+                Mail.withKey(stored(INCOMING, 0, "resend"), "key"),
+                stored(INCOMING, 1, "read"),
+                stored(INCOMING, 2, "unread"));
+        try (MailStore old = Mail.open(file)) {
+            assertThat(Mail.read(old)).hasSize(3);
+            old.remove(Map.of(INCOMING, 1L), Long.MAX_VALUE, 0);
+            var firstPageOnly = (Storage) Proxy.newProxyInstance(
+                    Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, (self, method, arguments) -> {
+                        if (method.getName().equals("forEachPage"))
+                            return InvocationHandler.invokeDefault(self, method, arguments);
+                        Object result = method.invoke(old.storage(), arguments);
+                        if (!(result instanceof Storage.Page page) || arguments[0] != Storage.Section.PARCELS)
+                            return result;
+                        if (!arguments[1].equals(Position.START)) throw StorageFailure.offline();
+                        return new Storage.Page(page.items().subList(0, 1), true);
+                    });
+            assertThatThrownBy(() -> ((HostedStorage) store.storage()).copyFrom(firstPageOnly))
+                    .isInstanceOf(StorageFailure.class);
+
+            move(old);
+        }
+
+        reopen();
+        assertThat(texts()).containsExactly("tip", "unread");
+    }
+
+    @Test
+    void aDeletionThatStallsLeavesTheAcksOfMailThatAnotherRouterStoresMeanwhile() throws Exception {
+        Storage hosted = open();
+        var hasStalled = new AtomicBoolean();
+        var stalling = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    if (method.getName().equals("erase") && !hasStalled.getAndSet(true)) {
+                        store(stored(INCOMING, 0, "read"), stored(INCOMING, 1, "unread"));
+                        readAndRemove(INCOMING, 0);
+                        hosted.forgetWhatIsKnown();
+                    }
+                    return method.invoke(hosted, arguments);
+                });
+        store(keyed(1, "old"));
+        removeAll(0);
+
+        try (var deleting = new MailStore(stalling)) {
+            deleting.eraseLeftovers(start);
+        }
+
+        reopen();
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aPageThatLacksAParcelIsReadAgainFromItsStart() throws Exception {
+        store(stored(StreamLabels.of(2), 0, "of an earlier run"));
+        reopen();
+        storeAt(2_000, stored(StreamLabels.of(3), 0, "begins an epoch"));
+        var lastParcel = new AtomicReference<>(Position.START);
+        for (int seq = 0; seq < 2; seq++) {
+            Arrival it = stored(INCOMING, seq, "m" + seq);
+            store(new Arrival(it.stored(), it.key(), it.deadline(), 0, lastParcel));
+        }
+        Storage hosted = open();
+        var hasLacked = new AtomicBoolean();
+        var lacking = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
+                    Object result = method.invoke(hosted, arguments);
+                    if (!(result instanceof Storage.Page page) || page.items().size() != 4 || hasLacked.getAndSet(true))
+                        return result;
+                    var items = new ArrayList<>(page.items());
+                    items.remove(2);
+                    return new Storage.Page(items, false);
+                });
+
+        try (var reader = new MailStore(lacking)) {
+            assertThat(Mail.texts(reader)).containsExactly("of an earlier run", "begins an epoch", "m0", "m1");
+        }
+    }
+
+    @Test
+    void aMoveThatIsResumedBringsAgainTheKeysThatASweepHasErased(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        Mail.put(file, Mail.withKey(stored(INCOMING, 0, "tip"), "key"));
+        try (MailStore old = Mail.open(file)) {
+            old.remove(Map.of(INCOMING, 0L), 0, 0);
+            move(old);
+        }
+        Mail.put(file, Mail.withKey(stored(StreamLabels.of(2), 0, "resend"), "key"));
+        removeAll(0);
+
+        try (MailStore old = Mail.open(file)) {
+            move(old);
+        }
+
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void anAckIsNotForgottenWhenItsOnlyWitnessFallsSilent() throws Exception {
+        store(stored("a", 0, "read"));
+        awaitSameRecords();
+        cutOff(0);
+        readAndRemove("a", 0);
+        network.tap = (from, to, request) -> {
+            boolean isSilent = to.equals(group.address(2)) && parse(request) instanceof Request.Get;
+            if (!from.equals(caller) || to.equals(group.address(1)) || isSilent) throw new IOException("cut");
+        };
+        reopen();
+
+        var shown = new ArrayList<String>();
+        var _ = catchThrowable(() -> shown.addAll(texts()));
+        assertThat(shown).isEmpty();
+    }
+
+    @Test
+    void norIsItErasedAsARepeatOfThatMessage() throws Exception {
+        reopenWithAVoidOnlyAtAHostThatIsCutOff();
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).hasSize(1);
+        store.remove(Map.of(), 0, start);
+
+        cutOff(-1);
+        awaitSameRecords();
+        reopen();
+
+        assertThat(texts()).hasSize(1);
+    }
+
+    /** Nobody takes the batch back, as when its router is killed. */
+    @Test
+    void aHostWhoseDiskStallsPastTheDeadlineKeepsNothingOfTheBatch(@TempDir Path disk) throws Exception {
+        var sent = new CopyOnWriteArrayList<byte[]>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller) && parse(request) instanceof Request.Put put) sent.addAll(put.records());
+        };
+        store(stored(StreamLabels.next(), 0, "late"), stored(StreamLabels.next(), 0, "holds up the commit"));
+        var policy = new MailPolicy(firstHosts.group(), hostQuota);
+        RpcTransport clock = network.join();
+        policy.onOnline(clock);
+        try (var shelf = new Shelf(disk, firstHosts.group(), group.address(0), policy, hostQuota, () -> {})) {
+            shelf.open(false);
+            Entry late = policy.verify(sent.getFirst());
+            long deadline = clock.now() + 500;
+            var offer = new Writer.Offer(
+                    late,
+                    policy.admit(late, new WireWriter().u32(1).i64(deadline).toBytes(), clock.today()));
+            var stall = new Writer.Offer(policy.verify(sent.get(1)), _ -> {
+                while (clock.now() < deadline + 10) Futures.sleep(Duration.ofMillis(10));
+                return Optional.empty();
+            });
+
+            assertThat(new Writer(shelf, () -> {}).store(List.of(offer, stall)))
+                    .map(Holding::isAbsent)
+                    .containsExactly(true, false);
+            assertThat(shelf.<Holding>read(held -> held.holding(late.id())).isAbsent())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aCopyThatMovesAgainDaysLaterBringsBackNothingThatWasRead(@TempDir Path here) throws Exception {
+        long longAgo = start - Duration.ofDays(5).toMillis();
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            old.store(List.of(stored("a", 0, "read"), stored("a", 1, "read too")), longAgo, _ -> {});
+            move(old);
+            readAndRemove("a", 1);
+            old.store(List.of(stored("b", 0, "held since")), start, _ -> {});
+            reopen();
+
+            move(old);
+        }
+        reopen();
+        assertThat(texts()).containsExactly("held since");
+        assertThat(store.readersLabels(9)).containsExactly("b");
+    }
+
+    @Test
+    void norDoesAnOlderCopyBringWhatWasReadBeforeTheFirstMove(@TempDir Path here) throws Exception {
+        Mail.put(here.resolve("box.db"), stored("a", 0, "read"), stored("b", 0, "unread"));
+        Path backup = Files.copy(here.resolve("box.db"), here.resolve("backup.db"));
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            old.remove(Map.of("a", 0L), 0, start);
+            move(old);
+        }
+        Mail.put(backup, stored("c", 0, "held since"));
+
+        try (MailStore older = Mail.open(backup)) {
+            move(older);
+        }
+
+        assertThat(texts()).containsExactly("unread", "held since");
+    }
+
+    @Test
+    void norDoesAFileOfAnEarlierReleaseThatIsConvertedAgain(@TempDir Path here) throws Exception {
+        List<Arrival> mail = List.of(
+                stored("a", 0, "read"), stored("b", 0, "alike"), stored("b", 0, "alike"), stored("b", 1, "newer"));
+        moveConverted(here.resolve("first.db"), mail.subList(0, 3));
+        readAndRemove("a", 0);
+        reopen();
+
+        moveConverted(here.resolve("second.db"), mail);
+
+        assertThat(texts()).containsExactlyInAnyOrder("alike", "alike", "newer");
+    }
+
+    @Test
+    void aCopyWithMailThatMayHaveBeenReadBeforeTheMoveSaysSoOnAnyRouter(@TempDir Path here) throws Exception {
+        moveConverted(here.resolve("first.db"), List.of());
+        reopen();
+        assertThat(texts()).isEmpty();
+        assertThat(store.storage().continuity().warning("box")).isEmpty();
+
+        moveConverted(here.resolve("older.db"), List.of(stored("a", 0, "read before the move")));
+        reopen();
+
+        assertThat(store.readersLabels(9)).containsExactly("a");
+        assertThat(store.storage().continuity().warning("box").orElseThrow()).contains("started from a copy");
+    }
+
+    @Test
+    void mailThatMovesAboveAFloorKeepsItsOrder(@TempDir Path here) throws Exception {
+        store(stored("a", 0, "read"));
+        readAndRemove("a", 0);
+        Path file = here.resolve("box.db");
+        List<String> runs = List.of("0", "1", "2", "3", "4", "5", "6", "7");
+        for (String run : runs) Mail.put(file, stored(run, 0, run));
+
+        try (MailStore old = Mail.open(file)) {
+            move(old);
+        }
+        assertThat(texts()).isEqualTo(runs);
+    }
+
+    @Test
+    void aFullLineIsNotBlamedOnTheHosts() {
+        network.congested = true;
+        network.tap = (from, to, _) -> {
+            if (from.equals(caller) && !to.equals(group.address(0))) throw new IOException("no_capacity");
+        };
+
+        assertThatThrownBy(store.storage()::probe)
+                .hasMessageContaining("congested")
+                .hasMessageNotContaining("Fewer");
+    }
+
+    @Test
+    void deadHostsAreNotCalledSlowBecauseTheLineIsFull() throws Exception {
+        network.congested = true;
+        for (int host = 0; host < 3; host++) group.kill(host);
+
+        assertThat(whyProbeFails()).isEqualTo(StorageFailure.Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void hostsAreSlowOnlyUntilTheyHaveNotBeenHeardForAWholeProbe() {
+        network.congested = true;
+        network.tap = (from, _, _) -> {
+            if (from.equals(caller)) throw new IOException("no_capacity");
+        };
+        network.heardAt = Optional.of(System.nanoTime() + Duration.ofHours(1).toNanos());
+        assertThat(whyProbeFails()).isEqualTo(StorageFailure.Kind.CONGESTED);
+
+        network.heardAt = Optional.of(System.nanoTime() - Duration.ofHours(1).toNanos());
+        var greetings = new AtomicLong();
+        network.tap = (from, to, _) -> {
+            if (from.equals(caller) && to.equals(group.address(0))) greetings.incrementAndGet();
+            if (from.equals(caller)) throw new IOException("no_capacity");
+        };
+        assertThat(whyProbeFails()).isEqualTo(StorageFailure.Kind.UNAVAILABLE);
+        assertThat(greetings).as("it does not wait for 25 retries again").hasValueLessThan(5);
+    }
+
+    @Test
+    void shortMailDoesNotWaitForLongWritesThatAreHeldUp(@TempDir Path data) throws Exception {
+        var released = new CompletableFuture<Boolean>();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller) && request.length > 20_000) released.join();
+        };
+        var ofLong = new LinkedBlockingQueue<>();
+        var ofShort = new LinkedBlockingQueue<>();
+        try (Daemon daemon = LoneRouter.start(data)) {
+            Mailbox mailbox = Mail.online(daemon.loop(), daemon.directory(), "box", store);
+            for (int i = 0; i < 20; i++) {
+                daemon.loop().execute(() -> {
+                    long deadline = daemon.loop().now() + 10 * MINUTE;
+                    mailbox.onMessage(Mail.streamFromAPeer(ofLong), 0, new Message(new byte[20_000]), deadline);
+                    mailbox.onMessage(Mail.streamFromAPeer(ofShort), 0, new Message(new byte[200]), deadline);
+                });
+                assertThat(ofShort.take()).isEqualTo(Receipt.STORED);
+            }
+            assertThat(ofLong).doesNotContain(Receipt.STORED);
+        } finally {
+            released.complete(true);
+        }
+    }
+
+    @Test
+    void whileTheWayIsCongestedABurstOfShortMailIsNoLongWrite(@TempDir Path data) throws Exception {
+        Storage hosted = store.storage();
+        var congested = (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, (_, method, arguments) -> {
+                    try {
+                        return method.getName().equals("isCongested") ? true : method.invoke(hosted, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getTargetException();
+                    }
+                });
+        var longest = new AtomicLong();
+        network.tap = (from, _, request) -> {
+            if (from.equals(caller)) longest.accumulateAndGet(request.length, Math::max);
+        };
+        var receipts = new LinkedBlockingQueue<>();
+        try (Daemon daemon = LoneRouter.start(data);
+                var slow = new MailStore(congested)) {
+            Mailbox mailbox = Mail.online(daemon.loop(), daemon.directory(), "box", slow);
+            daemon.loop().execute(() -> {
+                var stream = Mail.streamFromAPeer(receipts);
+                for (int seq = 0; seq < 30; seq++)
+                    mailbox.onMessage(
+                            stream,
+                            seq,
+                            new Message(new byte[1500]),
+                            daemon.loop().now() + 10 * MINUTE);
+            });
+            for (int seq = 0; seq < 30; seq++) assertThat(receipts.take()).isEqualTo(Receipt.STORED);
+        }
+        assertThat(longest).hasValueLessThanOrEqualTo(RpcTransport.SHORT_BYTES);
+    }
+
+    @Test
+    void aSenderWithLittleTimeLeftFailsNobodyElse() throws Exception {
+        Arrival hurried = hurried(stored("a", 0, "held up for ten seconds, and had five"));
+
+        assertThat(storeAt(-10_000, hurried, stored("b", 0, "had a minute"))).containsExactly(LATE, SAFE);
+        reopen();
+        assertThat(texts()).containsExactly("had a minute");
+    }
+
+    @Test
+    void aBacklogComesFromOneHostAndTheOthersOnlyNameIt() throws Exception {
+        for (int seq = 0; seq < 40; seq++) store(stored("in-0123456789abcdef", seq, "x".repeat(20_000)));
+        awaitSameRecords();
+        reopen();
+        var received = new AtomicLong();
+        network.services.replaceAll((_, host) -> (from, request) -> {
+            byte[] response = host.answer(from, request);
+            if (from.equals(caller)) received.addAndGet(response.length);
+            return response;
+        });
+
+        assertThat(texts()).hasSize(40);
+        assertThat(received).hasValueLessThan(40 * 20_000 * 7 / 4);
+    }
+
+    @Test
+    void aMailboxThatStartsHasOneStreamToEachHostUntilTheyAnswerAndReadsItsMailOnce(@TempDir Path data)
+            throws Exception {
+        store(stored("in-0123456789abcdef", 0, "x".repeat(100_000)));
+        awaitSameRecords();
+        Duration never = Timeouts.DEFAULT.outage(); // Mail is asked of every host once one seems slow.
+        network.timeouts = new Timeouts(Timeouts.DEFAULT.retry(), never, never, never);
+        reopen();
+        var released = new CompletableFuture<Boolean>();
+        var held = new AtomicLong();
+        var bodies = new AtomicLong();
+        network.services.replaceAll((_, host) -> (from, request) -> {
+            if (!from.equals(caller)) return host.answer(from, request);
+            held.incrementAndGet();
+            released.join();
+            byte[] response = host.answer(from, request);
+            if (response.length > 100_000) bodies.incrementAndGet();
+            return response;
+        });
+        try (Daemon daemon = LoneRouter.start(data)) {
+            Mailbox mailbox = Mail.online(daemon.loop(), daemon.directory(), "box", store);
+            var reader = new FakeReader();
+            var _ = daemon.loop()
+                    .submit(() -> {
+                        MailboxCursor cursor = mailbox.attach(reader);
+                        mailbox.findReadersLabels(1, _ -> {});
+                        return cursor;
+                    })
+                    .get();
+            Polling.await("a call to each host", () -> held.get() >= 3);
+            assertThat(network.channelsOpened).filteredOn(caller::equals).hasSize(3);
+
+            released.complete(true);
+            assertThat(reader.shown.take().data()).hasSize(100_000);
+            assertThat(bodies).hasValue(1);
+        } finally {
+            released.complete(true);
+        }
+    }
+
+    @Test
+    void aRevokedTokenTakesNoMailAndLosesNone() throws Exception {
+        store(Mail.withKey(stored("a", 0, "read"), "key"), stored("b", 0, "unread"));
+        try (var hosts = new GroupClient(network.join(), new MailFormat(firstHosts.group()), firstHosts, List.of())) {
+            assertThat(Revocation.publish(keys, "tenant", hosts, Duration.ofMinutes(1)))
+                    .as("by another key")
+                    .isFalse();
+            assertThat(Revocation.publish(group.root, "tenant", hosts, Duration.ofMinutes(1)))
+                    .isTrue();
+        }
+        awaitSameRecords();
+
+        assertThat(store(stored("c", 0, "refused"))).containsExactly(MailStore.Verdict.REVOKED);
+        readAndRemove("a", 0);
+        store.close();
+        store = new MailStore(open(keys, Token.issue(group.root, firstHosts, "another", QUOTA)));
+        assertThat(storeAt(5_000, stored("d", 0, "new"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("unread", "new");
+    }
+
+    @Test
+    void aRevokedTokensLongParcelPaysForTheKeysOfItsAcksInAdvance() throws Exception {
+        store(stored(INCOMING, 0, "x".repeat(100_000)));
+        revoke();
+        awaitSameRecords();
+
+        // As much as 2,000 short keyed messages take if each is acknowledged alone.
+        for (int count = 1; count <= 3; count++) {
+            var name = new Storage.Name(Storage.Section.KEYS, new Position(start / 1000, 1, count));
+            store.storage().write(List.of(new Storage.Item(name, 0, new byte[24 * 21_000])));
+        }
+        readAndRemove(INCOMING, 0);
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aRevokedTokenCannotFillTheDisksWithKeys() throws Exception {
+        revoke();
+        awaitSameRecords();
+
+        assertThatThrownBy(() -> {
+                    for (int count = 1; count <= 3; count++) {
+                        var name = new Storage.Name(Storage.Section.KEYS, new Position(start / 1000, 1, count));
+                        store.storage().write(List.of(new Storage.Item(name, 0, new byte[Storage.MAX_BYTES])));
+                    }
+                })
+                .hasMessageContaining("revoked");
+    }
+
+    private StorageFailure.Kind whyProbeFails() {
+        return catchThrowableOfType(StorageFailure.class, store.storage()::probe)
+                .kind();
+    }
+
+    private void leaveOnACutOffHost(Arrival arrival) throws Exception {
+        leaveOnACutOffHost(arrival, 0);
+    }
+
+    /** The mailbox's router is killed before it can take the message back. */
+    private void leaveOnACutOffHost(Arrival arrival, long time) throws Exception {
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
+        };
+        assertThat(storeAt(time, hurried(arrival))).containsExactly(LATE);
+        store.close();
+        cutOff(0);
+        reopen();
+    }
+
+    private void healAndReopen() throws Exception {
+        cutOff(-1);
+        awaitSameRecords();
+        reopen();
+    }
+
+    private void revoke() throws Exception {
+        try (var hosts = new GroupClient(network.join(), new MailFormat(firstHosts.group()), firstHosts, List.of())) {
+            Revocation.publish(group.root, "tenant", hosts, Duration.ofMinutes(1));
+        }
+    }
+
+    private Storage moveWith(MailFiles files, Token token) throws Exception {
+        RpcTransport transport = network.join();
+        caller = transport.address();
+        return files.openHosted(files.plan("box", new Placement.Hosts(token)), token, transport, () -> {});
+    }
+
+    private void move(MailStore old) throws Exception {
+        ((HostedStorage) store.storage()).copyFrom(old.storage());
+    }
+
+    private void moveConverted(Path file, List<Arrival> mail) throws Exception {
+        try (var draft = new Import(file)) {
+            for (Arrival each : mail) draft.add(each.stored());
+            draft.replaceFile(Stamp.NONE);
+        }
+        try (MailStore old = Mail.open(file)) {
+            move(old);
+        }
+    }
+
+    private Arrival hurried(Arrival arrival) {
+        clock.set(MINUTE - 5_000);
+        return late(arrival);
+    }
+
+    private Storage open(Seed mailbox, Token token) {
+        RpcTransport transport = network.join();
+        caller = transport.address();
+        return new HostedStorage(transport, () -> {}, mailbox, token, cacheRoom, newerTokens::add);
+    }
+
+    /** With -1, nobody is. */
+    private void cutOff(int host) {
+        network.tap = (from, to, _) -> {
+            if (host >= 0 && (from.equals(group.address(host)) || to.equals(group.address(host))))
+                throw new IOException("cut");
+        };
+    }
+
+    private void awaitSameRecords() throws Exception {
+        Polling.await(
+                "the hosts to agree",
+                () -> IntStream.range(0, 3)
+                                .mapToLong(host -> group.host(host).status().bytes())
+                                .distinct()
+                                .count()
+                        == 1);
+    }
+
+    /** A batch is taken back by parcels of version 1. A writer's first signed list has that version too, in another section. */
+    private static boolean isVoid(Entry entry) {
+        int sectionAt = 266;
+        return entry.version() == 1 && entry.bytes()[sectionAt] == 0;
+    }
+
+    private boolean writes(byte[] request, Predicate<Entry> kind) throws IOException {
+        try {
+            return parse(request) instanceof Request.Put put
+                    && kind.test(new MailFormat(firstHosts.group())
+                            .verify(put.records().getFirst()));
+        } catch (Malformed e) {
+            throw new IOException(e);
+        }
+    }
+
+    private Request parse(byte[] request) throws IOException {
+        try {
+            return Request.Envelope.parse(request, firstHosts).request();
+        } catch (Malformed e) {
+            throw new IOException(e);
+        }
+    }
+
+    private void reopenWithAVoidOnlyAtAHostThatIsCutOff() throws Exception {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        awaitSameRecords();
+        network.tap = (from, to, _) -> {
+            if (!from.equals(caller) || !to.equals(group.address(2))) throw new IOException("cut");
+        };
+        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("Fewer than two");
+        cutOff(2);
+        reopen();
+    }
+}

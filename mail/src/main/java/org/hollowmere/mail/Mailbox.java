@@ -1,0 +1,468 @@
+package org.hollowmere.mail;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.Sleep;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.mail.MailFiles.Plan;
+import org.hollowmere.mail.box.Drop;
+import org.hollowmere.mail.box.MailStore;
+import org.hollowmere.mail.box.MailStore.Verdict;
+import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.box.StorageFailure.Kind;
+import org.hollowmere.mail.hosts.HostedDrop;
+import org.hollowmere.mail.hosts.Token;
+import org.hollowmere.mail.send.Outbox;
+import org.hollowmere.node.Budget;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A destination that stays up without an application, and keeps messages until one acknowledges them. While it cannot reach
+ * its storage it refuses mail, and says so.
+ */
+public final class Mailbox implements Destination.Listener {
+    /** Senders wait this long for it to be loaded, so that they have their refusal within the 45 s of promise 4. */
+    private static final long LONGEST_LOADING_MILLIS = 30_000;
+
+    /** A reader's requests wait for the stored labels, and each must be answered within 55 s. */
+    private static final long LONGEST_RETRYING_MILLIS = 40_000;
+
+    /** After this it asks whether its hosts are there at all. */
+    private static final long SLOW_WRITE_MILLIS = 3_000;
+
+    /** The life of a lease set. With no renewal for so long, another router may have come and gone unnoticed. */
+    private static final long ABSENCE_MILLIS = 24_000;
+
+    private final Plan plan;
+    private final MailLoop loop;
+    private final StorageJobs jobs;
+    private final BiConsumer<Mailbox, StorageFailure> onTrouble;
+    private final FullMailboxWarning fullWarning;
+    private final GroupCommit groupCommit;
+    private final AckQueue acks;
+    private final Destination destination;
+    private final Timer loadingTimeout;
+    private final Timer slowWrite;
+    private final Sleep sleep;
+    private final Runnable stopListening;
+    private @Nullable StorageFailure unavailable;
+    private @Nullable StorageFailure lastTrouble;
+    private boolean isProbing;
+    private boolean isCongested;
+    private boolean hasBeenAnswered;
+    private boolean isWarm;
+    private boolean hasLoggedRestore;
+    private boolean mayBeStale;
+    private boolean hasHadTwin;
+    private long readerLeftAt;
+
+    /** By the network's time. No two readers have the same. */
+    private long readerCameAt;
+
+    private long renewedAt;
+    private long shownUpTo;
+    private @Nullable MailboxCursor cursor;
+
+    Mailbox(MailLoop loop, Executor threads, Plan plan, Budget budget, BiConsumer<Mailbox, StorageFailure> onTrouble)
+            throws Refused {
+        this.plan = plan;
+        this.loop = loop;
+        this.onTrouble = onTrouble;
+        jobs = new StorageJobs(loop, threads, this::onTrouble);
+        fullWarning = new FullMailboxWarning(plan.name(), plan.token() != null, loop.timers()::now);
+        groupCommit = new GroupCommit(loop, jobs, budget, this::onStored);
+        acks = new AckQueue(
+                loop.whileOnline(),
+                jobs,
+                () -> loop.clock().now(),
+                () -> destination().isReady());
+        sleep = loop.sleep();
+        destination = loop.destinations()
+                .open(plan.keys(), plan.publishes() && (plan.token() == null || !sleep.isEnabled()), this);
+        stopListening = sleep.listen(this::onOnline);
+        slowWrite = loop.timers().timer(this::onSlowWrite);
+        renewedAt = loop.wallClock();
+        readerLeftAt = loop.timers().now();
+        loadingTimeout = loop.timers().after(LONGEST_LOADING_MILLIS, () -> refuseMail(stillLoading()));
+    }
+
+    public Destination destination() {
+        return destination;
+    }
+
+    /** Null unless it has hosts. */
+    public @Nullable HostedDrop drop() {
+        return store().storage().drop().orElse(null) instanceof HostedDrop drop ? drop : null;
+    }
+
+    /** For a reader's letters to other drops. */
+    public Outbox newOutbox(Outbox.Host host, Outbox.Listener listener) {
+        return new Outbox(host, new Outbox.Sender(plan.keys(), drop()), listener);
+    }
+
+    public long unbrokenSince() {
+        return store().storage().continuity().since();
+    }
+
+    /** Present if it has lately been started from a copy. */
+    public Optional<String> restoredWarning() {
+        return Optional.ofNullable(jobs.store())
+                .flatMap(store -> store.storage().continuity().warning(plan.name()));
+    }
+
+    public boolean hasReader() {
+        return cursor != null;
+    }
+
+    public MailboxCursor attach(Reader reader) {
+        // Only its published address shows it that another router has had the same keys.
+        mayBeStale = !plan.publishes() || sleep.isEnabled() || wasAbsent();
+        if (mayBeStale && sleep.isOnline()) lookAgain();
+        else if (!mayBeStale && store().storage().isRemote()) store().listAgain();
+        lastTrouble = unavailable;
+        readerCameAt = Math.max(readerCameAt + 1, loop.clock().now());
+        cursor = new MailboxCursor(reader, loop, jobs, store().newPass(readerCameAt), acks, shownUpTo);
+        cursor.begin();
+        if (!sleep.isEnabled()) cursor.follow(loop);
+        if (!sleep.isEnabled() && !plan.publishes()) cursor.keepLookingForTwin();
+        return cursor;
+    }
+
+    /** For a rival, before it is refused. */
+    public void dismissReaderIfGone() {
+        if (cursor != null) cursor.reader().leaveIfGone();
+    }
+
+    public void detach() {
+        if (cursor != null) shownUpTo = cursor.end();
+        cursor = null;
+        readerLeftAt = loop.timers().now();
+        store().onReaderGone();
+    }
+
+    /**
+     * Finds the labels that earlier readers chose, and that mail still has: at most {@code limit} from the storage, and
+     * those of mail on its way there. If the storage keeps failing, the reader is stopped instead.
+     */
+    public void findReadersLabels(int limit, Consumer<List<String>> found) {
+        MailboxCursor asker = Objects.requireNonNull(cursor);
+        Timer giveUp = loop.whileOnline().after(LONGEST_RETRYING_MILLIS, () -> {
+            if (asker == cursor)
+                stopReader(
+                        unavailable != null ? unavailable : Objects.requireNonNullElseGet(lastTrouble, this::whySlow));
+        });
+        Runnable find = () -> findLabelsFor(asker, limit, labels -> {
+            giveUp.cancel();
+            found.accept(labels);
+        });
+        // Between a device's calls acks wait, and the labels that they will free only count as ended meanwhile.
+        if (sleep.isOnline()) acks.afterPending(find);
+        else find.run();
+    }
+
+    /** The stream on which messages with this label arrived, if it is still open. */
+    public @Nullable Stream liveStream(String label) {
+        return groupCommit.liveStream(label);
+    }
+
+    @Override
+    public void onMessage(Stream stream, long seq, Message message, long deadline) {
+        Object readersLabel = cursor == null ? null : cursor.reader().labelOf(stream);
+        groupCommit.onMessage(stream, readersLabel, readerCameAt, seq, message, deadline);
+        if (unavailable != null) groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
+        if (!slowWrite.isSet()) slowWrite.after(SLOW_WRITE_MILLIS);
+        onReady(); // A peer has reached it, so it is ready even if no floodfill has lately confirmed that.
+    }
+
+    @Override
+    public void onReady() {
+        if (cursor != null) cursor.reader().onReady();
+    }
+
+    @Override
+    public void onDuplicate() {
+        hasHadTwin = true;
+        lookAgain();
+    }
+
+    /** It comes with each renewal of the lease set, and so a few times a minute. */
+    @Override
+    public void onStillReady() {
+        if (hasHadTwin || wasAbsent()) lookAgain();
+        renewedAt = loop.wallClock();
+        hasHadTwin = hasHadTwin && destination.status().duplicated();
+        onReady();
+    }
+
+    @Override
+    public void onPublished(long version) {
+        if (cursor != null) cursor.reader().onPublished(version);
+    }
+
+    @Override
+    public void onDelivered(Stream stream, long seq) {
+        if (cursor != null) cursor.reader().onDelivered(stream, seq);
+    }
+
+    @Override
+    public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
+        if (cursor != null) cursor.reader().onFailed(stream, seq, outcome, reason);
+    }
+
+    @Override
+    public void onRoom(Stream stream) {
+        if (cursor != null) cursor.reader().onRoom(stream);
+    }
+
+    @Override
+    public void onClosed(Stream stream, Reason reason) {
+        groupCommit.onClosed(stream);
+        if (cursor != null) cursor.reader().onClosed(stream, reason);
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    /** Whether it need not be opened anew to be there. */
+    boolean isAt(Placement wanted) {
+        Token token = plan.token();
+        return switch (wanted) {
+            case Placement.AsBefore(), Placement.Salvage() -> true;
+            case Placement.OneCopy() -> token == null;
+            case Placement.Publishing(Placement where, boolean publishes) ->
+                publishes == plan.publishes() && isAt(where);
+            case Placement.Hosts(Token given) -> token != null && token.covers(given);
+        };
+    }
+
+    void onLoaded(MailStore store) {
+        loadingTimeout.cancel();
+        unavailable = null;
+        jobs.onLoaded(store);
+        logRestore();
+        jobs.run(
+                loaded -> {
+                    loaded.storage().prefetch();
+                    return loaded;
+                },
+                _ -> {},
+                _ -> {});
+        probe();
+        groupCommit.proceed();
+    }
+
+    /** Once it is loaded. */
+    MailStore store() {
+        return Objects.requireNonNull(jobs.store());
+    }
+
+    Optional<String> whyUnavailable() {
+        return Optional.ofNullable(unavailable)
+                .map(why -> "The mailbox " + plan.name() + " is refusing mail. " + why.getMessage());
+    }
+
+    Optional<String> congestionWarning() {
+        return Optional.of("The mailbox " + plan.name() + " is slow. "
+                        + StorageFailure.congested().getMessage())
+                .filter(_ -> isCongested);
+    }
+
+    Optional<String> heldUpWarning() {
+        return Optional.of("The mailbox " + plan.name()
+                        + " has mail that waits, since its hosts have no room to record what is shown."
+                        + " Acknowledge what you have been shown, or tell their operator.")
+                .filter(_ -> cursor != null && cursor.isHeldUp());
+    }
+
+    Optional<String> dropWarning() {
+        HostedDrop drop = jobs.store() == null || cursor == null ? null : drop();
+        if (drop == null || !drop.lacksLetter()) return Optional.empty();
+        return Optional.of("The mailbox " + plan.name()
+                + " has mail in its drop that waits for an earlier message, which no host that answers has shown."
+                + " Tell the hosts' operator if this lasts.");
+    }
+
+    boolean hasBeenAnswered() {
+        return hasBeenAnswered;
+    }
+
+    boolean hasHadReaderWithin(long millis) {
+        return cursor != null || loop.timers().now() - readerLeftAt < millis;
+    }
+
+    FullMailboxWarning fullWarning() {
+        return fullWarning;
+    }
+
+    /** It waits for the acks that have come. No reader may come before its answer. */
+    void checkIsEmpty(Consumer<Boolean> answer, Consumer<StorageFailure> onFailure) {
+        Timer giveUp = loop.whileOnline()
+                .after(LONGEST_RETRYING_MILLIS, () -> onFailure.accept(unavailable != null ? unavailable : whySlow()));
+        Consumer<Runnable> end = then -> {
+            if (!giveUp.isSet()) return;
+            giveUp.cancel();
+            then.run();
+        };
+        probe();
+        acks.afterPending(() -> {
+            if (!giveUp.isSet()) return; // A reader may have come since.
+            MailStore.Pass pass = store().passWithoutReader();
+            jobs.run(
+                    store -> store.isEmpty(pass),
+                    isEmpty -> end.accept(() -> answer.accept(isEmpty)),
+                    failure -> end.accept(() -> onFailure.accept(failure)));
+        });
+    }
+
+    /** Goes offline. The action follows once its storage is no longer in use. */
+    void close(Runnable then) {
+        loadingTimeout.cancel();
+        slowWrite.cancel();
+        stopListening.run();
+        groupCommit.stop();
+        destination.close();
+        jobs.stop(then);
+    }
+
+    void stopReader(StorageFailure why) {
+        if (cursor == null) return;
+        cursor.end();
+        cursor.reader().onStopped(why);
+    }
+
+    private void findLabelsFor(MailboxCursor asker, int limit, Consumer<List<String>> found) {
+        if (asker != cursor) return;
+        if (unavailable != null) { // What is known here cannot be acknowledged.
+            loop.timers().after(StorageJobs.RETRY_MILLIS / 4, () -> findLabelsFor(asker, limit, found));
+            return;
+        }
+        List<String> queued = groupCommit.queuedReadersLabels();
+        StorageJobs.Job<List<String>> job = store -> {
+            store.setDropOpen(true);
+            return store.readersLabels(limit);
+        };
+        Consumer<List<String>> onFound = labels -> {
+            labels.addAll(queued);
+            if (asker == cursor) found.accept(labels);
+        };
+        Consumer<StorageFailure> retry =
+                _ -> loop.timers().after(StorageJobs.RETRY_MILLIS, () -> findLabelsFor(asker, limit, found));
+        if (isWarm) jobs.runNow(job, onFound, retry);
+        else jobs.run(job, onFound, retry);
+    }
+
+    /** With no reader it only greets its hosts, or its guards could tell when an application runs. */
+    private void onOnline() {
+        if (mayBeStale && cursor != null) lookAgain();
+        jobs.onOnline();
+        if (cursor != null) cursor.poll();
+        else if (jobs.store() != null) probe();
+    }
+
+    private void onTrouble(StorageFailure failure) {
+        if (failure.kind() != Kind.LATE && failure.kind() != Kind.OVER_QUOTA) lastTrouble = failure;
+        if (failure.kind() == Kind.UNAVAILABLE) probe();
+        onTrouble.accept(this, failure);
+    }
+
+    /** A device that sleeps is always absent, and cannot afford to list everything again. */
+    private boolean wasAbsent() {
+        return !sleep.isEnabled() && Math.abs(loop.wallClock() - renewedAt) > ABSENCE_MILLIS;
+    }
+
+    /** Another router may have stored or acknowledged mail. */
+    private void lookAgain() {
+        mayBeStale = false;
+        MailStore store = jobs.store();
+        if (store == null || !store.storage().isRemote()) return;
+        store.lookAgain();
+        if (cursor != null) cursor.onStored();
+    }
+
+    private void onSlowWrite() {
+        if (!groupCommit.isWaiting()) return;
+        if (jobs.store() != null) probe();
+        slowWrite.after(SLOW_WRITE_MILLIS);
+    }
+
+    private void refuseMail(StorageFailure why) {
+        unavailable = why;
+        isCongested = false;
+        groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
+    }
+
+    /** Finds out whether the storage answers. Only this decides that, since any other work may just be slow. */
+    private void probe() {
+        if (isProbing || jobs.isStopped()) return;
+        isProbing = true;
+        jobs.run(
+                store -> {
+                    store.storage().probe();
+                    return store;
+                },
+                _ -> {
+                    isProbing = false;
+                    onNotAway(false);
+                    if (!hasBeenAnswered) jobs.run(Mailbox::warmUp, _ -> onWarm(), _ -> {});
+                    hasBeenAnswered = true;
+                },
+                failure -> {
+                    if (failure.kind() == Kind.CONGESTED) onNotAway(true);
+                    else refuseMail(failure);
+                    loop.timers().after(StorageJobs.RETRY_MILLIS, () -> {
+                        isProbing = false;
+                        probe();
+                    });
+                });
+    }
+
+    private static boolean warmUp(MailStore store) throws StorageFailure {
+        store.warmUp();
+        Drop drop = store.storage().drop().orElse(null);
+        if (drop != null) drop.openIfShut();
+        return true;
+    }
+
+    private void onWarm() {
+        isWarm = true;
+        if (!hasLoggedRestore) logRestore();
+    }
+
+    /** A storage may know of it only once something has been read. */
+    private void logRestore() {
+        Optional<String> warning = restoredWarning();
+        warning.ifPresent(LoggerFactory.getLogger("mail")::warn);
+        hasLoggedRestore = warning.isPresent();
+    }
+
+    private void onNotAway(boolean congested) {
+        unavailable = null;
+        isCongested = congested;
+        if (lastTrouble != null && lastTrouble.kind() == Kind.UNAVAILABLE) lastTrouble = null;
+    }
+
+    private StorageFailure whySlow() {
+        return store().storage().isRemote() ? StorageFailure.congested() : stillLoading();
+    }
+
+    private void onStored(List<Verdict> verdicts) {
+        fullWarning.note(verdicts);
+        if (cursor != null) cursor.onStored();
+    }
+
+    private static StorageFailure stillLoading() {
+        return new StorageFailure(Kind.UNAVAILABLE, "Its mail is still being loaded.", "Try again later.");
+    }
+}

@@ -1,0 +1,104 @@
+package org.hollowmere.mail.box;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.node.sqlite.RollbackJournal;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.disk.LocalStore;
+import org.hollowmere.store.record.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a new mail file beside one that it is to replace. Until then that one is not touched. */
+public final class Import implements Closeable {
+    /** That of its records, which are older than any others. */
+    static final long EPOCH = 1;
+
+    /** The time of its parcels. They have no keys of their own, and so hold back the expiry of none. */
+    static final long UNDATED = Long.MAX_VALUE;
+
+    private static final int KEYS_PER_RECORD = 4096;
+    private static final int BYTES_PER_COMMIT = 4 << 20;
+
+    private final Path file;
+    private final Path draft;
+    private final LocalStore store;
+    private final OwnRecords positions = new OwnRecords(() -> EPOCH);
+    private final List<Entry> unwritten = new ArrayList<>();
+    private final List<MessageKey> keys = new ArrayList<>();
+    private @Nullable Parcel parcel;
+    private long unwrittenBytes;
+
+    public Import(Path file) throws IOException {
+        this.file = file;
+        draft = file.resolveSibling(file.getFileName() + "-converting");
+        deleteDraft();
+        store = LocalStore.open(draft, LocalRecords::verify);
+    }
+
+    /** In the order in which they are to be shown. */
+    public void add(StoredMessage message) throws IOException {
+        boolean continues = parcel != null
+                && parcel.label().equals(message.label())
+                && parcel.from().equals(message.from())
+                && parcel.letters().getLast().seq() < message.seq()
+                && parcel.hasRoomOnDiskFor(message);
+        if (parcel == null || !continues) {
+            endParcel();
+            parcel = new Parcel(positions.next(0), message.label(), message.from(), UNDATED);
+        }
+        parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
+    }
+
+    public void add(MessageKey key) throws IOException {
+        keys.add(key);
+        if (keys.size() == KEYS_PER_RECORD) endKeys();
+    }
+
+    /** The old file must be closed, and have no journal or log. */
+    public void replaceFile(Stamp stamp) throws IOException {
+        endParcel();
+        endKeys();
+        add(stamp.toItem());
+        store.commit(unwritten, List.of());
+        store.close();
+        Files.deleteIfExists(RollbackJournal.of(draft));
+        PrivateFiles.publish(draft, file);
+    }
+
+    @Override
+    public void close() throws IOException {
+        store.close();
+        deleteDraft();
+    }
+
+    private void endParcel() throws IOException {
+        if (parcel == null) return;
+        for (Item item : parcel.toItems()) add(item);
+    }
+
+    private void endKeys() throws IOException {
+        if (!keys.isEmpty()) add(new Item(new Name(Section.KEYS, positions.next(0)), 0, MessageKey.toBytes(keys)));
+        keys.clear();
+    }
+
+    private void add(Item item) throws IOException {
+        unwritten.add(LocalRecords.entry(item));
+        unwrittenBytes += unwritten.getLast().size();
+        if (unwrittenBytes < BYTES_PER_COMMIT) return;
+        store.commit(unwritten, List.of());
+        unwritten.clear();
+        unwrittenBytes = 0;
+    }
+
+    private void deleteDraft() throws IOException {
+        Files.deleteIfExists(draft);
+        Files.deleteIfExists(RollbackJournal.of(draft));
+    }
+}

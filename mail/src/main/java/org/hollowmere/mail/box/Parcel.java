@@ -1,0 +1,161 @@
+package org.hollowmere.mail.box;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.store.wire.Encoding;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some messages of one stream, in order. They are one record, so a host has all of them or none.
+ *
+ * @param attempt null unless it was first written to hosts
+ */
+record Parcel(
+        Position position,
+        Object label,
+        Address from,
+        long storedAt,
+        List<Letter> letters,
+        Asker asker,
+        @Nullable Attempt attempt) {
+    /** What a letter adds to a parcel besides its data, at most. */
+    static final int LETTER_OVERHEAD = 32;
+
+    private static final int VERSION = 1;
+
+    // Each adds so much to the version.
+    private static final int HAS_ATTEMPT = 1;
+    private static final int HAS_ASKER = 2;
+    private static final int HAS_PREVIOUS = 4;
+
+    private static final int BYTES_ON_DISK = 8 << 10;
+
+    /** @param digest of its key, or empty */
+    record Letter(long seq, byte[] digest, byte[] data) {}
+
+    /**
+     * What a {@link LogRecovery} needs to know of the write.
+     *
+     * @param deadline by the network's time. It has had no receipt after that.
+     * @param settledUpTo each of its writer's parcels up to this count is on two hosts, or void, or was never written
+     * @param previous the parcel before it on its stream, which has had its receipt. It is the start if none is known.
+     */
+    record Attempt(long deadline, long settledUpTo, Position previous) {}
+
+    /** With no letters yet. */
+    Parcel(Position position, Object label, Address from, long storedAt) {
+        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, null);
+    }
+
+    Parcel at(Position other) {
+        return new Parcel(other, label, from, storedAt, letters, asker, attempt);
+    }
+
+    Parcel askedBy(Asker reader) {
+        return new Parcel(position, label, from, storedAt, letters, reader, attempt);
+    }
+
+    Parcel with(Attempt first) {
+        return new Parcel(position, label, from, storedAt, letters, asker, first);
+    }
+
+    Position previous() {
+        return attempt == null ? Position.START : attempt.previous;
+    }
+
+    Note blankNote() {
+        return new Note(position, label.toString(), 0, asker());
+    }
+
+    /** Its record, after its note if it needs one from the start. */
+    List<Item> toItems() {
+        boolean hasAsker = !asker.equals(Asker.UNKNOWN);
+        boolean hasPrevious = !previous().equals(Position.START);
+        int parts = (attempt != null ? HAS_ATTEMPT : 0) + (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
+        var out = new WireWriter(size()).u8(VERSION + parts).flag(label instanceof Long);
+        Encoding.writeText(out, label.toString());
+        out.bytes(from.reveal()).i64(storedAt);
+        if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
+        if (hasPrevious) out.bytes(previous().toBytes());
+        if (hasAsker) out.bytes(asker.toBytes());
+        for (Letter letter : letters) {
+            out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
+            out.u32(letter.data.length).bytes(letter.data);
+        }
+        var items = new ArrayList<Item>();
+        if (hasReadersLabel()) items.add(blankNote().toItem());
+        items.add(new Item(new Name(Section.PARCELS, position), 0, out.toBytes()));
+        return items;
+    }
+
+    /** A disk writes a parcel anew for each ack of a part, so it keeps them short. */
+    boolean hasRoomOnDiskFor(StoredMessage message) {
+        return size() + message.data().length <= BYTES_ON_DISK;
+    }
+
+    /** The letters with those {@code seq}s keep only their keys. */
+    Parcel withoutDataOf(LongPredicate seqs) {
+        List<Letter> left = letters.stream()
+                .map(it -> seqs.test(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
+                .toList();
+        return new Parcel(position, label, from, storedAt, left, asker, attempt);
+    }
+
+    List<KeyPin> keyed() {
+        return letters.stream()
+                .filter(it -> it.digest.length > 0)
+                .map(it -> KeyPin.of(this, it))
+                .toList();
+    }
+
+    boolean hasReadersLabel() {
+        return !StreamLabels.isRouters(label.toString());
+    }
+
+    /** A little more than its length as bytes. */
+    int size() {
+        return (attempt == null && asker.equals(Asker.UNKNOWN) ? 64 : 112)
+                + 3 * label.toString().length()
+                + letters.stream()
+                        .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
+                        .sum();
+    }
+
+    static Parcel of(Item item) throws Malformed {
+        var in = new WireReader(item.body());
+        int parts = Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS) - VERSION;
+        if ((parts & (HAS_ATTEMPT | HAS_PREVIOUS)) == HAS_PREVIOUS)
+            throw new Malformed("only hosts keep a previous parcel");
+        Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
+        Address from = new Address(in.bytes(Address.SIZE));
+        long storedAt = in.i64();
+        Attempt attempt = (parts & HAS_ATTEMPT) == 0
+                ? null
+                : new Attempt(in.i64(), in.i64(), (parts & HAS_PREVIOUS) == 0 ? Position.START : Position.read(in));
+        Asker asker = (parts & HAS_ASKER) != 0 ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
+        if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
+        var letters = new ArrayList<Letter>();
+        do
+            letters.add(new Letter(
+                    in.i64(), in.bytes(in.u8()), in.bytes((int) Math.min(in.u32(), Message.MAX_DATA + 1))));
+        while (in.remaining() > 0);
+        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, attempt);
+    }
+
+    private static Object number(String digits) throws Malformed {
+        try {
+            return Long.valueOf(digits);
+        } catch (NumberFormatException _) {
+            throw new Malformed("a label is not a number");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package org.hollowmere.mail.box;
+
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.text.Problem;
+
+/** Why a mailbox's {@link Storage} has not done what it was asked, and what its owner can do. */
+public final class StorageFailure extends Exception {
+    private static final long serialVersionUID = 1;
+
+    public enum Kind {
+        OVER_QUOTA,
+        REVOKED,
+        /** Or it cannot be written or read for some other reason, which may pass. */
+        DISK_FULL,
+        LATE,
+        /** Too few hosts answer, or the mailbox is still being loaded. */
+        UNAVAILABLE,
+        /** The hosts are slow, and yet have lately been heard. */
+        CONGESTED,
+        /** Trying again will not help, until somebody has changed the files. */
+        DAMAGED
+    }
+
+    private final Kind kind;
+    private final Problem problem;
+    private final boolean wroteNothing;
+
+    public StorageFailure(Kind kind, String what, String hint) {
+        this(kind, new Problem(what, hint), false);
+    }
+
+    private StorageFailure(Kind kind, Problem problem, boolean wroteNothing) {
+        super(problem.getMessage(), null, false, false);
+        this.kind = kind;
+        this.problem = problem;
+        this.wroteNothing = wroteNothing;
+    }
+
+    public static StorageFailure late() {
+        return new StorageFailure(Kind.LATE, "A message could not be stored in its time.", "Its sender is told.");
+    }
+
+    public static StorageFailure offline() {
+        return new StorageFailure(Kind.UNAVAILABLE, "The mailbox is offline.", "Open it again.");
+    }
+
+    public static StorageFailure congested() {
+        return new StorageFailure(
+                Kind.CONGESTED,
+                "The mail hosts are slow to answer, and the way to them may be congested.",
+                "Nothing that was confirmed is lost. Try again later, or send less from this router.");
+    }
+
+    public static StorageFailure unheard() {
+        return new StorageFailure(
+                Kind.UNAVAILABLE,
+                "This router has not heard from two mail hosts. The way to them is congested, so it cannot tell whether they are up.",
+                "Nothing that was confirmed is lost. Send less from this router, and ask their operator to run `hollowmere mail-hosts status`.");
+    }
+
+    public static StorageFailure unreadable(Malformed cause) {
+        return new StorageFailure(
+                Kind.DAMAGED,
+                "A record of the mailbox cannot be read: " + cause.getMessage() + ".",
+                "It has been left as it is. If a later version of Hollowmere wrote it, run that version.");
+    }
+
+    public static boolean is(Exception failure, Kind kind) {
+        return failure instanceof StorageFailure it && it.kind == kind;
+    }
+
+    /** The same, of a change that is known to have had no effect. */
+    public StorageFailure withNothingWritten() {
+        return new StorageFailure(kind, problem, true);
+    }
+
+    /** Whether the storage has answered, and will not take it. */
+    public boolean isRefusal() {
+        return kind == Kind.OVER_QUOTA || kind == Kind.DISK_FULL || kind == Kind.REVOKED;
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    public Problem problem() {
+        return problem;
+    }
+
+    boolean wroteNothing() {
+        return wroteNothing;
+    }
+}

@@ -1,0 +1,92 @@
+package org.hollowmere.mail.hosts;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.drop.DropKey;
+import org.hollowmere.store.client.Watch;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/** Passes on the letters that hosts push, each once a second host has it too. So what a reader is shown outlives any one disk. */
+final class DropWatch implements AutoCloseable {
+    /** For what no host has pushed, and for letters that wait for a host to come back. */
+    private static final Duration POLL_PERIOD = Duration.ofMinutes(5);
+
+    private static final Duration SECOND_HOST_WITHIN = Duration.ofSeconds(2);
+    private static final int MAX_HEARD_ONCE = 4096;
+
+    /** It is called on the watch's own thread. */
+    interface Listener {
+        /** The letter is null if only one host has named it, or if the second had no room to push it. */
+        void onPushed(Position position, @Nullable Entry letter);
+
+        void onMayHaveMissed();
+
+        void onPollDue();
+    }
+
+    private record Heard(Address host, long at) {}
+
+    private final Watch watch;
+    private final Listener listener;
+    private final Runnable onNews;
+    private final SequencedMap<Position, Heard> heardOnce = new LinkedHashMap<>();
+    private volatile boolean isClosed;
+
+    /** @param onNews follows the listener's calls */
+    DropWatch(Watch watch, Listener listener, Runnable onNews) {
+        this.watch = watch;
+        this.listener = listener;
+        this.onNews = onNews;
+        Platform.current().start(this::run);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        watch.close();
+    }
+
+    private void run() {
+        try {
+            for (long polledAt = Platform.current().nanoTime(); !isClosed; onNews.run()) {
+                watch.next(heardOnce.isEmpty() ? POLL_PERIOD.minus(Futures.since(polledAt)) : SECOND_HOST_WITHIN)
+                        .ifPresent(this::take);
+                while (heardOnce.size() > MAX_HEARD_ONCE
+                        || (!heardOnce.isEmpty()
+                                && Futures.hasPassed(
+                                        SECOND_HOST_WITHIN,
+                                        heardOnce.firstEntry().getValue().at)))
+                    listener.onPushed(heardOnce.pollFirstEntry().getKey(), null);
+                if (!Futures.hasPassed(POLL_PERIOD, polledAt)) continue;
+                polledAt = Platform.current().nanoTime();
+                listener.onPollDue();
+            }
+        } catch (InterruptedIOException _) {
+            // The process is ending.
+        }
+    }
+
+    private void take(Watch.News news) {
+        if (news.mayHaveMissed()) listener.onMayHaveMissed();
+
+        news.entries().forEach(letter -> onHeard(news.host(), letter.id(), letter));
+        news.omitted().forEach(id -> onHeard(news.host(), id, null));
+    }
+
+    private void onHeard(Address host, RecordId id, @Nullable Entry letter) {
+        Position position = DropKey.positionOf(id);
+        Heard first = heardOnce.putIfAbsent(
+                position, new Heard(host, Platform.current().nanoTime()));
+        if (first == null || first.host.equals(host)) return;
+        heardOnce.remove(position);
+        listener.onPushed(position, letter);
+    }
+}

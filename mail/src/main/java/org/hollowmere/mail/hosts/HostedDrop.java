@@ -1,0 +1,204 @@
+package org.hollowmere.mail.hosts;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.mail.box.Background;
+import org.hollowmere.mail.box.Drop;
+import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropFormat;
+import org.hollowmere.mail.drop.DropKey;
+import org.hollowmere.mail.drop.DropSecrets;
+import org.hollowmere.mail.drop.Letter;
+import org.hollowmere.mail.drop.Pass;
+import org.hollowmere.mail.hosts.LetterFates.Fate;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.record.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** A drop, for one run of its owner's mailbox. Any thread may use it. */
+public final class HostedDrop implements Drop {
+    /** By which two routers' clocks may differ. */
+    static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
+
+    private static final long REFUSED = -1;
+
+    private final HostCalls hosts;
+    private final Token token;
+    private final DropSecrets secrets;
+    private final byte[] credential;
+    private final PassBook passes;
+
+    /** Its result is the hosts' {@code unbroken_since}. When that moves, they may have lost the registration. */
+    private @Nullable CompletableFuture<Long> opening;
+
+    private boolean isInDoubt;
+    private volatile boolean lacksLetter;
+
+    HostedDrop(HostCalls hosts, Address caller, Seed keys, Token token) {
+        this.hosts = hosts;
+        this.token = token;
+        secrets = new DropSecrets(keys, token.group());
+        credential = secrets.credential(caller);
+        passes = new PassBook(hosts, secrets);
+    }
+
+    /** With the newest hosts that it knows. */
+    public DropAddress address() {
+        return secrets.address(hosts.addresses());
+    }
+
+    public long quotaBytes() {
+        return token.quotaBytes();
+    }
+
+    /** For the letters that this mailbox sends. */
+    public Letter.ReplyTo replyTo(int today) {
+        return new Letter.ReplyTo(address(), secrets.pass(today));
+    }
+
+    public Optional<Pass> passFor(DropKey other) {
+        return passes.find(other);
+    }
+
+    @Override
+    public boolean lacksLetter() {
+        return lacksLetter;
+    }
+
+    @Override
+    public void open() throws StorageFailure {
+        Background.await(beginOpening());
+    }
+
+    /** Hosts show its card only while it takes letters. */
+    @Override
+    public void openIfShut() throws StorageFailure {
+        Receipts card = hosts.check(List.of(secrets.card().id()), HostCalls.NO_CREDENTIAL, false);
+        if (!card.whole(0).assurance().isAtLeast(Assurance.CONFIRMED)) open();
+    }
+
+    @Override
+    public void shut() throws StorageFailure {
+        open(); // Or an opening that is under way could come last.
+        synchronized (this) {
+            opening = null;
+        }
+        try {
+            register(false);
+        } catch (StorageFailure e) {
+            if (e.kind() != StorageFailure.Kind.REVOKED) throw e;
+        }
+    }
+
+    @Override
+    public Walk walk() {
+        return new DropWalk(hosts, this, secrets, credential);
+    }
+
+    /** It does not wait. One that was shut or refused stays so. */
+    synchronized void openAgainIfInDoubt() {
+        if (opening == null || (!opening.isCompletedExceptionally() && opening.getNow(REFUSED) == REFUSED)) return;
+        var _ = beginOpening();
+    }
+
+    private synchronized CompletableFuture<Long> beginOpening() {
+        if (opening != null
+                && (!opening.isDone()
+                        || (!isInDoubt
+                                && !opening.isCompletedExceptionally()
+                                && opening.join() == hosts.unbrokenSince()))) return opening;
+        isInDoubt = false;
+        boolean hasPasses = opening != null && !opening.isCompletedExceptionally();
+        CompletableFuture<Boolean> loading = Background.start(() -> hasPasses || passes.load(credential));
+        opening = Background.start(() -> {
+            long since = REFUSED;
+            try {
+                register(true);
+                since = hosts.unbrokenSince();
+            } catch (StorageFailure e) {
+                // A mailbox that is full or revoked must still be read.
+                if (e.kind() == StorageFailure.Kind.UNAVAILABLE || e.kind() == StorageFailure.Kind.CONGESTED) throw e;
+            }
+            Background.await(loading);
+            return since;
+        });
+        return opening;
+    }
+
+    @Override
+    public long keepsUntil(Position letter) {
+        return DropFormat.until(letter);
+    }
+
+    @Override
+    public long oldestOr(long time) throws StorageFailure {
+        List<Found> oldest = hosts.scan(secrets.key().letters(), credential, Optional.empty())
+                .found();
+        return oldest.isEmpty()
+                ? time
+                : Math.min(
+                        time,
+                        1000
+                                * DropKey.positionOf(oldest.getFirst().entry().id())
+                                        .began());
+    }
+
+    Entry acknowledgement(Position letter) {
+        return secrets.erasure(letter, true);
+    }
+
+    /** As {@link Storage#holds}. One host's word must not hide another copy of a message, so it must give the letter for a second to keep. */
+    boolean holds(Position letter) throws StorageFailure {
+        if (DropWalk.hasExpired(letter, hosts.networkTime())) return false;
+        Fate fate = new LetterFates(hosts, secrets.key(), credential)
+                .of(List.of(letter), _ -> false)
+                .getOrDefault(letter, Fate.ABSENT);
+        if (fate != Fate.ON_ONE_HOST) return fate == Fate.HELD;
+        List<Entry> given = hosts.get(secrets.key().letter(letter), credential).filter(DropFormat::isLetter).stream()
+                .toList();
+        return !given.isEmpty()
+                && hosts.writeBack(given, credential).whole(0).standings().size() > 1;
+    }
+
+    /** Another router may have shut it. The next opening or scan registers it again. */
+    synchronized void doubtRegistration() {
+        isInDoubt = true;
+    }
+
+    PassBook passes() {
+        return passes;
+    }
+
+    void setLacksLetter(boolean lacks) {
+        lacksLetter = lacks;
+    }
+
+    /** It outranks the last router's registration, even if that one's clock was ahead. */
+    private void register(boolean isOpen) throws StorageFailure {
+        long now = hosts.networkTime();
+        Receipts receipts = register(isOpen, now);
+        long highest = receipts.holdings().values().stream()
+                .mapToLong(it -> it.getFirst().version())
+                .max()
+                .orElse(now);
+        if (highest > now) {
+            var _ = register(isOpen, Math.min(highest, now + 10 * CLOCK_MILLIS) + 1);
+        }
+    }
+
+    private Receipts register(boolean isOpen, long time) throws StorageFailure {
+        Entry registration = Registration.sign(secrets, token, isOpen, time);
+        List<Entry> records = isOpen ? List.of(registration, secrets.card()) : List.of(registration);
+        Receipts receipts = hosts.write(records);
+        hosts.confirm(receipts.took(records));
+        return receipts;
+    }
+}

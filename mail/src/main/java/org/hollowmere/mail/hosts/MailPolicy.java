@@ -1,0 +1,276 @@
+package org.hollowmere.mail.hosts;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.drop.DropFormat;
+import org.hollowmere.mail.drop.DropKey;
+import org.hollowmere.mail.drop.Postage;
+import org.hollowmere.mail.hosts.MailFormat.RecordType;
+import org.hollowmere.store.disk.Holdings;
+import org.hollowmere.store.disk.Policy;
+import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Refusal.Reason;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a mail host admits. New mail is refused well before anything else is, so a full mailbox or host can always be read
+ * and emptied. A write's credential names its new mail, each parcel with the network's time after which it must not be stored.
+ */
+public final class MailPolicy implements Policy {
+    /** That of its hosts' key files. */
+    public static final String PURPOSE = "mail";
+
+    /** For keys, notes and tombstones, besides a multiple of the quota. */
+    private static final long UPKEEP_BYTES = 64 << 20;
+
+    /** For what a reader writes before it erases: the pins of a page, and the keys of some acks. */
+    private static final long REVOKED_SLACK_BYTES = 1 << 20;
+
+    private static final int UPKEEP_PER_MAIL = 4;
+
+    /** The shortest keyed message takes so many times its length in keys, if it is acknowledged alone. */
+    private static final int KEYS_PER_MAIL = 29;
+
+    private static final int PINS_PER_MAIL = 3;
+
+    private static final long KEPT_FREE_BYTES = 4 << 20;
+    private static final long FREE_FOR_READING_BYTES = 5 << 19;
+    private static final long FREE_FOR_ACKS_BYTES = 1 << 20;
+
+    private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** By the network's time, and by {@link Platform#nanoTime}. */
+    private record Due(long time, long nanoTime) {}
+
+    /** @param deadlines for the low bits of each position's count */
+    private record Write(byte[] credential, Map<Integer, Due> deadlines) {}
+
+    private final MailFormat format;
+    private final DropPolicy drops;
+    private final long hostQuota;
+    /** For each revoked tenant, the least during this run of what its records may take once all its mail is read. It is used under the disk's lock. */
+    private final Map<Tag, Long> leastBurdens = new HashMap<>();
+
+    private volatile @Nullable RpcTransport network;
+    /** Asking the router for the time wakes its thread, so that is done once for all the records of a write. */
+    private volatile @Nullable Write lastWrite;
+
+    public MailPolicy(GroupId group, long hostQuota) {
+        format = new MailFormat(group);
+        drops = new DropPolicy(hostQuota);
+        this.hostQuota = hostQuota;
+    }
+
+    static void writeDeadline(WireWriter credential, Position parcel, long networkTime) {
+        credential.u32(parcel.count() & 0xffff_ffffL).i64(networkTime);
+    }
+
+    /** It takes no new mail until it has the time from there. */
+    public void onOnline(RpcTransport transport) {
+        network = transport;
+    }
+
+    @Override
+    public Entry verify(byte[] bytes) throws Malformed {
+        return format.verify(bytes);
+    }
+
+    @Override
+    public Admission admit(Entry entry, byte[] credential, Today today) {
+        if (entry.bytes().length == Revocation.SIZE) return Admission.GRANTED;
+        if (DropFormat.isOfDrop(entry.bytes())) return forDrop(entry, credential);
+        Grant grant = MailFormat.grantOf(entry);
+        Admission upkeep = holdings -> forUpkeep(entry, grant, holdings);
+        if (entry.kind() != RecordType.SEALED.ordinal()) return upkeep;
+        if (MailFormat.announcesMove(entry))
+            return holdings -> forNewMail(Math.min(entry.version(), Long.MAX_VALUE / 2), grant, holdings);
+        RecordId closing = MailFormat.closingOf(entry);
+        try {
+            // Whatever a router's clock says, a closing is of the past, and no mail is taken that one would exclude.
+            if (entry.id().equals(closing) && entry.version() > latest()) return Admission.refusing(Reason.WRONG_DATE);
+            if (credential.length == 0 || entry.version() > 0) return upkeep;
+            Due due = deadlinesOf(credential)
+                    .get(ByteBuffer.wrap(entry.id().reveal()).getInt(RecordId.SIZE - Integer.BYTES));
+            if (due == null) return upkeep;
+            return new Timed(
+                    () -> Platform.current().nanoTime() - due.nanoTime > 0,
+                    holdings -> due.time <= holdings.holding(closing).version()
+                            ? refuse(Reason.WRONG_DATE)
+                            : forNewMail(entry.size(), grant, holdings));
+        } catch (IOException _) {
+            return Admission.refusing(Reason.CATCHING_UP);
+        }
+    }
+
+    @Override
+    public void verifyCopy(Entry entry) throws Malformed {
+        if (entry.kind() == DropFormat.PAID && Postage.paid(entry) == 0)
+            throw new Malformed("a letter is not paid for");
+    }
+
+    /** Mail that a host with a larger disk has taken may use some of what is kept free, but not the room for reading it. */
+    @Override
+    public long leavesFree(Entry entry) {
+        if (entry.bytes().length == Revocation.SIZE) return 0;
+        if (DropFormat.isOfDrop(entry.bytes())) return DropFormat.isLetter(entry) ? FREE_FOR_READING_BYTES : 0;
+        if (entry.kind() != RecordType.SEALED.ordinal()) return 0;
+        if (MailFormat.hasPins(entry)) return FREE_FOR_ACKS_BYTES;
+        return entry.account()
+                        .equals(MailFormat.account(MailFormat.grantOf(entry).tenant(), true))
+                ? FREE_FOR_READING_BYTES
+                : 0;
+    }
+
+    @Override
+    public Tag accountOf(Entry entry, Holdings holdings) throws IOException {
+        return DropFormat.isOfDrop(entry.bytes()) ? DropPolicy.accountOf(entry, holdings) : entry.account();
+    }
+
+    /** Anyone can make up a box and its credential, so all that are not registered drops share one account. */
+    @Override
+    public Tag accountOfWatch(Tag box, Holdings holdings) throws IOException {
+        if (!DropKey.isOfAnyDrop(box)) return DropFormat.NO_TENANT;
+        return Registration.find(box, holdings)
+                .map(it -> DropPolicy.account(it.grant(), DropFormat.REGISTRATION))
+                .orElse(DropFormat.NO_TENANT);
+    }
+
+    @Override
+    public Hidden hiddenFrom(Address caller, byte[] credential) {
+        return DropPolicy.hiddenFrom(caller, credential);
+    }
+
+    @Override
+    public boolean hidesReplacementOf(Entry offered, byte[] credential) {
+        return DropFormat.isLetter(offered) && !DropPolicy.isOwners(offered, credential);
+    }
+
+    /** Only a box whose tag the caller knows. Senders know a drop's, so that takes its owner's credential. */
+    @Override
+    public Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving) {
+        if (selection.boxes().size() != 1) return Optional.empty();
+        Tag box = selection.boxes().getFirst();
+        return Optional.of(selection)
+                .filter(it -> DropKey.isOfAnyDrop(box)
+                        ? DropPolicy.mayList(caller, box, credential)
+                        : it.kinds().isEmpty());
+    }
+
+    private Admission forDrop(Entry entry, byte[] credential) {
+        if (!DropFormat.isLetter(entry)) return drops.forOwnersRecord(entry);
+        RpcTransport clock = network;
+        try {
+            return clock == null
+                    ? Admission.refusing(Reason.CATCHING_UP)
+                    : drops.forLetter(entry, credential, clock.now());
+        } catch (IOException _) {
+            return Admission.refusing(Reason.CATCHING_UP);
+        } catch (Malformed _) {
+            return Admission.refusing(Reason.INVALID);
+        }
+    }
+
+    private Optional<Refusal> forNewMail(long bytes, Grant grant, Holdings holdings) throws IOException {
+        if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
+        if (holdings.bytesOf(MailFormat.account(grant.tenant(), true)) + bytes > grant.quotaBytes()
+                || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepWithPins(grant) / 2) {
+            return refuse(Reason.QUOTA);
+        }
+        return fits(bytes, holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
+    }
+
+    /** Another host can make up records for drops that no tenant has. Those keep out no mail while the disk has room. */
+    static boolean fits(long bytes, Holdings holdings, long limit) throws IOException {
+        return holdings.bytes() - holdings.bytesOf(DropFormat.NO_TENANT) + bytes <= limit
+                && bytes + KEPT_FREE_BYTES <= holdings.freeDisk();
+    }
+
+    /** A reader also writes back mail that only one host has. */
+    private Optional<Refusal> forUpkeep(Entry entry, Grant grant, Holdings holdings) throws IOException {
+        boolean isMail = entry.account().equals(MailFormat.account(grant.tenant(), true));
+        long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepWithPins(grant);
+        // These take the place of a record, and so make room.
+        boolean replaces = entry.kind() != RecordType.SEALED.ordinal()
+                && !holdings.holding(entry.id()).isAbsent();
+        // Mail can be read without pins, so they must leave room for the keys of its acks.
+        if (entry.kind() == RecordType.SEALED.ordinal() && MailFormat.hasPins(entry)) {
+            if (holdings.freeDisk() < FREE_FOR_ACKS_BYTES) return refuse(Reason.DISK_FULL);
+            limit -= limit / 4;
+        }
+        if (!replaces && isRevoked(grant, holdings) && !windsDown(entry, grant, isMail, holdings))
+            return refuse(Reason.NOT_ALLOWED);
+        return replaces || holdings.bytesOf(entry.account()) + entry.size() <= limit
+                ? Optional.empty()
+                : refuse(Reason.QUOTA);
+    }
+
+    /** A revoked tenant may write only what reading and acknowledging its mail can take. */
+    private boolean windsDown(Entry entry, Grant grant, boolean isMail, Holdings holdings) throws IOException {
+        if (isMail)
+            return holdings.record(entry.id())
+                    .filter(held -> held.length >= entry.bytes().length)
+                    .isPresent();
+        long mail = holdings.bytesOf(MailFormat.account(grant.tenant(), true))
+                + holdings.bytesOf(DropPolicy.account(grant, DropFormat.PAID))
+                + holdings.bytesOf(DropPolicy.account(grant, DropFormat.FREE));
+        long upkeep = holdings.bytesOf(entry.account());
+        long most = leastBurdens.merge(entry.account(), upkeep + (KEYS_PER_MAIL + PINS_PER_MAIL) * mail, Math::min)
+                + REVOKED_SLACK_BYTES;
+        long keptForAcks = MailFormat.hasPins(entry) ? KEYS_PER_MAIL * mail + REVOKED_SLACK_BYTES / 2 : 0;
+        return upkeep + entry.size() + keptForAcks <= most;
+    }
+
+    @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})
+    private Map<Integer, Due> deadlinesOf(byte[] credential) throws IOException {
+        Write write = lastWrite;
+        if (write != null && write.credential == credential) return write.deadlines;
+        long asked = Platform.current().nanoTime();
+        long now = latest();
+        var deadlines = new HashMap<Integer, Due>();
+        for (var in = ByteBuffer.wrap(credential); in.remaining() >= DEADLINE_BYTES; ) {
+            int count = in.getInt();
+            long time = in.getLong();
+            deadlines.put(count, new Due(time, asked + Math.clamp(time - now, -1L, 60_000L) * 1_000_000));
+        }
+        lastWrite = new Write(credential, deadlines);
+        return deadlines;
+    }
+
+    private long latest() throws IOException {
+        RpcTransport clock = network;
+        if (clock == null) throw new IOException("the host does not know the time");
+        return clock.latest();
+    }
+
+    static boolean isRevoked(Grant grant, Holdings holdings) throws IOException {
+        return !holdings.holding(Revocation.idFor(grant.tenant())).isAbsent();
+    }
+
+    /** Of a mailbox's own records. Pins take as much as keys do. */
+    private static long upkeepWithPins(Grant grant) {
+        return upkeepBytes(grant) + UPKEEP_PER_MAIL * grant.quotaBytes();
+    }
+
+    static long upkeepBytes(Grant grant) {
+        return UPKEEP_PER_MAIL * grant.quotaBytes() + UPKEEP_BYTES;
+    }
+
+    static Optional<Refusal> refuse(Reason reason) {
+        return Optional.of(Refusal.of(reason));
+    }
+}

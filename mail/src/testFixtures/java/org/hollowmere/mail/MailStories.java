@@ -1,0 +1,482 @@
+package org.hollowmere.mail;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hollowmere.mail.box.MailStore.Verdict.LATE;
+import static org.hollowmere.mail.box.MailStore.Verdict.OVER_QUOTA;
+import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
+import static org.hollowmere.mail.box.MailStore.Verdict.SKIPPED;
+import static org.hollowmere.mail.box.MailStore.Verdict.TOO_MANY_KEYS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.mail.box.MailStore;
+import org.hollowmere.mail.box.MailStore.Arrival;
+import org.hollowmere.mail.box.MailStore.Shown;
+import org.hollowmere.mail.box.MailStore.Verdict;
+import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.box.StreamLabels;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a mailbox does wherever its mail is kept. Each kind of storage runs all of it. */
+@SuppressWarnings("NullAway.Init") // Each kind opens the store.
+abstract class MailStories {
+    static final int QUOTA = Mail.QUOTA;
+    static final long MINUTE = 60_000;
+    static final long HOUR = 60 * MINUTE;
+
+    /** Times here count from this one. A restart takes a second. */
+    long start = System.currentTimeMillis();
+
+    final List<StorageFailure> troubles = new ArrayList<>();
+    MailStore store;
+    long quota = QUOTA;
+    /** Of the messages that {@link #late} makes. */
+    final AtomicLong clock = new AtomicLong();
+
+    /** Whether the store has looked at the deadline of an arrival that is to be {@link #late}. */
+    volatile boolean isLateArrivalJudged;
+
+    private int keysSent;
+    private int streams;
+
+    abstract Storage open() throws Exception;
+
+    /** The {@link #clock} passes every deadline once the next write has been stored, and before its writer knows. */
+    abstract void freezeDuringTheNextWrite();
+
+    abstract void setErasingFails(boolean fails);
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void keepsMessagesInOrderUntilTheyAreAcknowledged() throws Exception {
+        store(stored("a", 0, "one"), stored("b", 0, ""));
+        store(stored("a", 1, "two"), stored("a", 2, "three"));
+        readAndRemove("a", 1);
+        reopen();
+
+        assertThat(texts()).containsExactly("", "three");
+    }
+
+    @Test
+    void aLabelKeepsItsType() throws Exception {
+        store(stored(7L, 0, "a number"), stored("8", 0, "a string"));
+        reopen();
+        assertThat(Mail.read(store)).map(shown -> shown.message().label()).containsExactly(7L, "8");
+        assertThat(store.readersLabels(9)).containsExactlyInAnyOrder("7", "8");
+
+        store.remove(Map.of("7", 0L, "8", 0L), 0, start);
+        assertThat(texts()).isEmpty();
+        assertThat(store.readersLabels(9)).isEmpty();
+    }
+
+    @Test
+    void theLongestMessageFitsWithTheLongestLabelAndAKey() throws Exception {
+        String text = "x".repeat(Message.MAX_DATA);
+        quota = 4 * QUOTA;
+        reopen();
+
+        assertThat(store(Mail.withKey(stored("\uD83D\uDE00".repeat(256), 0, text), "key")))
+                .containsExactly(SAFE);
+        reopen();
+        assertThat(texts().equals(List.of(text))).isTrue();
+    }
+
+    @Test
+    void anAckRemovesNothingThatTheReaderCannotHaveSeen() throws Exception {
+        store(stored("a", 0, "shown"));
+        store(stored("a", 0, "of a later stream"));
+        store(stored("b", 0, "shown too"), stored("b", 1, "not shown"));
+        long shown = Mail.read(store).get(2).number();
+        store(stored("b", 2, "not fetched"));
+
+        store.remove(Map.of("a", 0L, "b", 99L), shown, start);
+
+        assertThat(texts()).containsExactly("of a later stream", "not shown", "not fetched");
+    }
+
+    @Test
+    void anAckNeedsNoSecondShowingAfterARestart() throws Exception {
+        for (int seq = 0; seq < 3; seq++) store(stored("a", seq, seq + "x".repeat(300_000)));
+        store(stored("b", 0, "read before the restart"), stored("b", 1, "unread"));
+        reopen();
+
+        store.remove(Map.of("b", 0L), 0, start);
+
+        reopen();
+        assertThat(texts()).hasSize(4).endsWith("unread");
+    }
+
+    @Test
+    void anOldAckDoesNotNameALaterStreamWithItsLabel() throws Exception {
+        store(Mail.forReader(1, stored(1L, 0, "for the first reader")));
+        reopen();
+        assertThat(store.remove(Map.of("1", 0L), 0, start)).containsValue(MailStore.AckResult.DONE);
+        var oldAcks = new HashMap<>(Map.of("1", 0L));
+
+        for (long reader = 2; reader < 4; reader++) {
+            MailStore.Pass own = store.newPass(reader);
+            storeAt(MINUTE, Mail.forReader(reader, stored(1L, 0, "for the next")));
+            assertThat(own.read()).map(it -> it.message().label()).containsExactly(1L);
+            reopen();
+
+            assertThat(store.remove(oldAcks, 0, start)).containsEntry("1", MailStore.AckResult.AMBIGUOUS);
+            assertThat(texts()).containsExactly("for the next");
+            store.remove(oldAcks, Long.MAX_VALUE, start);
+
+            oldAcks.put(Mail.read(store).getFirst().message().stream(), 0L);
+            store.remove(oldAcks, Long.MAX_VALUE, start);
+            assertThat(texts()).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/reused-label-is-renamed.md")
+    void thatStreamKeepsItsLabelOnTheNextConnection() throws Exception {
+        store(Mail.forReader(1, stored(1L, 0, "for the first reader")));
+        store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+        storeAt(MINUTE, Mail.forReader(2, stored(1L, 0, "for the next")));
+        reopen();
+
+        assertThat(Mail.read(store).getLast().message().label()).isEqualTo(1L);
+    }
+
+    @Test
+    void aLabelThatWasUsedOnceHoldsThroughRestartsAndAcksOfAPart() throws Exception {
+        for (int seq = 0; seq < 3; seq++) store(Mail.forReader(1, stored(1L, seq, "answer")));
+
+        for (long seq = 0; seq < 3; seq++) {
+            reopen();
+            assertThat(store.remove(Map.of("1", seq), 0, start)).containsValue(MailStore.AckResult.DONE);
+            assertThat(Mail.read(store))
+                    .map(it -> it.message().label())
+                    .isEqualTo(Collections.nCopies((int) (2 - seq), 1L));
+        }
+    }
+
+    @Test
+    void anAckThatPassesOverARepeatAfterARestartSparesItsOriginal() throws Exception {
+        store(Mail.withKey(stored("a", 0, "first"), "key"));
+        reopen();
+        store(Mail.withKey(stored("b", 0, "again"), "key"), stored("b", 1, "behind it"));
+        assertThat(texts()).containsExactly("first", "behind it");
+        reopen();
+
+        store.remove(Map.of("b", 1L), 0, start);
+
+        reopen();
+        assertThat(texts()).containsExactly("first");
+    }
+
+    @Test
+    void aReaderThatKeepsUpIsShownEachMessageOnce() throws Exception {
+        store(stored("a", 0, "0"));
+        reopen();
+        MailStore.Pass pass = store.newPass();
+        var seqs = new ArrayList<Long>();
+
+        for (int seq = 1; seq < 9; seq++) {
+            storeAt(25 * MINUTE * seq, stored("a", seq, "")); // Across several epochs.
+            if (seq % 3 == 0) continue;
+            for (List<Shown> some = pass.read(); !some.isEmpty(); some = pass.read()) {
+                for (Shown shown : some) seqs.add(shown.message().seq());
+            }
+        }
+
+        assertThat(seqs).isEqualTo(LongStream.range(0, 9).boxed().toList());
+        assertThat(texts()).hasSize(9);
+    }
+
+    @Test
+    void aKeyCountsOncePerSenderForAWeekEvenAfterItsMessageIsRead() throws Exception {
+        assertThat(store(keyed(1, "first"), keyed(1, "again"), keyed(2, "another sender's")))
+                .containsOnly(SAFE);
+        assertThat(texts()).containsExactly("first", "another sender's");
+        removeAll(0);
+        reopen();
+
+        storeAt(Duration.ofDays(7).toMillis(), keyed(1, "after seven days"));
+        storeAt(Duration.ofDays(9).toMillis(), keyed(1, "after nine days"));
+
+        assertThat(texts()).containsExactly("after nine days");
+    }
+
+    /** It was stored before the keys had been loaded. */
+    @Test
+    void aRepeatedMessageIsLeftOutHoweverLongItWaits() throws Exception {
+        store(keyed(1, "first"));
+        removeAll(0);
+        reopen();
+        storeAt(HOUR, stored("waits", 0, "unread"), keyed(1, "again"));
+        reopen();
+
+        store.sweep(start + Duration.ofDays(30).toMillis());
+        store.warmUp();
+        store.sweep(start + Duration.ofDays(31).toMillis());
+
+        reopen();
+        assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aFullMailboxKeepsAPrefixAndTakesMoreOnceItIsRead() throws Exception {
+        String big = "x".repeat(QUOTA * 2 / 3);
+        assertThat(store(stored("a", 0, big))).containsExactly(SAFE);
+        assertThat(store(stored("a", 1, big), stored("a", 2, "small"))).containsExactly(OVER_QUOTA, OVER_QUOTA);
+        assertThat(store(stored("b", 0, "fits"))).containsExactly(SAFE);
+        assertThat(store(stored("c", 0, big))).containsExactly(OVER_QUOTA);
+        store.retractUnconfirmed();
+        assertThat(texts()).hasSize(2);
+
+        readAndRemove("a", 0);
+
+        assertThat(store(stored("d", 0, big))).containsExactly(SAFE);
+    }
+
+    @Test
+    void theKeysOfMailThatWasReadTakeNoRoomFromMessages() throws Exception {
+        String big = "x".repeat(QUOTA * 9 / 10);
+        fillWithKeys();
+        assertThat(store(stored("a", 0, big))).containsExactly(SAFE);
+        readAndRemove("a", 0);
+        reopen();
+
+        assertThat(store(stored("b", 0, big))).containsExactly(SAFE);
+        assertThat(store(stored("c", 0, big))).containsExactly(OVER_QUOTA);
+    }
+
+    @Test
+    void withNoRoomForKeysItConfirmsKnownOnesAndRefusesNewOnesUntilOldOnesExpire() throws Exception {
+        store(keyed(1, "first"));
+        fillWithKeys();
+        reopen();
+        store.warmUp();
+        var warning = new FullMailboxWarning("tips", false, () -> 0);
+
+        List<Verdict> verdicts = store(keyed(1, "again"), keyed(0, "new"));
+        warning.note(verdicts);
+
+        assertThat(verdicts).containsExactly(SAFE, TOO_MANY_KEYS);
+        assertThat(warning.warning().orElseThrow()).contains("no room for more keys");
+        assertThat(storeAt(Duration.ofDays(9).toMillis(), keyed(0, "new"))).containsExactly(SAFE);
+    }
+
+    @Test
+    void mailIsStoredEvenIfKeysCannotExpire() throws Exception {
+        store(keyed(0, "old"));
+        removeAll(0);
+        setErasingFails(true);
+        store.sweep(start + Duration.ofDays(9).toMillis());
+
+        assertThat(storeAt(Duration.ofDays(9).toMillis(), stored("a", 0, "new")))
+                .containsExactly(SAFE);
+    }
+
+    @Test
+    void aKeyThatCouldNotExpireDoesNotSwallowANewMessage() throws Exception {
+        store(keyed(0, "old"));
+        assertThat(texts()).containsExactly("old");
+
+        for (String text : List.of("new", "repeated")) {
+            assertThat(storeAt(Duration.ofDays(20).toMillis(), keyed(0, text))).containsExactly(SAFE);
+        }
+        assertThat(texts()).containsExactly("old", "new");
+        reopen();
+        assertThat(texts()).containsExactly("old", "new");
+    }
+
+    @Test
+    void oneSendersKeysLeaveRoomForAnothers() throws Exception {
+        fillWithKeys();
+
+        assertThat(store(keyed(1, "another sender's"))).containsExactly(SAFE);
+    }
+
+    @Test
+    void alsoWhileThatSenderGoesOnAndTheKeysStayBounded() throws Exception {
+        fillWithKeys();
+        long taken = 0;
+        for (long time = 0; time < Duration.ofDays(7).toMillis(); time += 6 * HOUR) {
+            taken += flood(_ -> 0, time);
+            Arrival other = new Arrival(keyed(1, "x").stored(), Bytes.of(time), Mail.deadline(() -> 0));
+            assertThat(storeAt(time, other)).containsExactly(SAFE);
+        }
+        assertThat(taken).isLessThan(QUOTA / 64 / 4);
+    }
+
+    @Test
+    void aFloodFromManyAddressesDoesNotUseUpTheRoomOfLaterDays() throws Exception {
+        fillWithKeys();
+        flood(key -> 2 + key, 0);
+
+        assertThat(storeAt(5 * MINUTE, keyed(1, "later"))).containsExactly(SAFE);
+        reopen();
+        store.warmUp();
+        assertThat(storeAt(10 * MINUTE, keyed(0, "after a restart"))).containsExactly(SAFE);
+    }
+
+    @Test
+    void aFloodFromManyAddressesLeavesRoomForASenderWhoWroteBeforeIt() throws Exception {
+        assertThat(store(keyed(1, "before"))).containsExactly(SAFE);
+        fillWithKeys();
+        flood(key -> 2 + key, 0);
+
+        var again = new Arrival(keyed(1, "during").stored(), Bytes.of(-1L), Mail.deadline(() -> 0));
+        assertThat(store(again)).containsExactly(SAFE);
+    }
+
+    @Test
+    @ExpectedToFail("A new address costs next to nothing, and looks like any other sender's")
+    void aFloodFromManyAddressesLeavesRoomWhileItLasts() throws Exception {
+        fillWithKeys();
+        flood(key -> 2 + key, 0);
+
+        assertThat(store(keyed(1, "another sender's"))).containsExactly(SAFE);
+    }
+
+    @Test
+    void doesNotStoreAMessageThatIsNearItsDeadline() throws Exception {
+        clock.set(MINUTE - MailStore.SYNC_MARGIN_MILLIS + 1);
+
+        assertThat(store(late(stored("a", 0, "late")), stored("a", 1, "behind it"), stored("b", 0, "timely")))
+                .containsExactly(LATE, SKIPPED, SAFE);
+        assertThat(texts()).containsExactly("timely");
+    }
+
+    @Test
+    void undoesASyncThatEndedAfterTheDeadlineAndItsKeysToo() throws Exception {
+        store(stored("a", 0, "earlier"));
+        freezeDuringTheNextWrite();
+
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        store.retractUnconfirmed();
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("earlier", "sent again");
+        reopen();
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    @Test
+    void aLateMessageThatCannotBeDeletedAtOnceIsNeitherShownNorConfirmedByItsKey() throws Exception {
+        store(stored("a", 0, "earlier"));
+        storeLateAndFailToUndo();
+
+        assertThat(texts()).containsExactly("earlier");
+        setErasingFails(false);
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    @Test
+    void aMailboxThatIsDeletedLeavesNoKeys() throws Exception {
+        store(keyed(1, "first"));
+        assertThat(store.isEmpty()).isFalse();
+        removeAll(0);
+        assertThat(store.isEmpty()).isTrue();
+
+        store.eraseLeftovers(start);
+
+        for (Section section : List.of(Section.PARCELS, Section.NOTES, Section.KEYS)) {
+            assertThat(store.storage().list(section, Position.START).items()).isEmpty();
+        }
+    }
+
+    void storeLateAndFailToUndo() {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        setErasingFails(true);
+        assertThatThrownBy(store::retractUnconfirmed).isInstanceOf(StorageFailure.class);
+    }
+
+    void fillWithKeys() throws StorageFailure {
+        store.warmUp();
+        flood(_ -> 0, 0);
+    }
+
+    void reopen() throws Exception {
+        store.close();
+        start += 1000;
+        store = new MailStore(open());
+    }
+
+    List<Verdict> store(Arrival... arrivals) {
+        return storeAt(0, arrivals);
+    }
+
+    List<Verdict> storeAt(long time, Arrival... arrivals) {
+        return store.store(List.of(arrivals), start + time, troubles::add);
+    }
+
+    void readAndRemove(String stream, long seq) throws StorageFailure {
+        Mail.read(store);
+        store.remove(Map.of(stream, seq), Long.MAX_VALUE, start);
+        store.sweep(start);
+    }
+
+    void removeAll(long time) throws StorageFailure {
+        var acks = new HashMap<String, Long>();
+        for (Shown shown : Mail.read(store))
+            acks.put(shown.message().stream(), shown.message().seq());
+        store.remove(acks, Long.MAX_VALUE, start + time);
+        store.sweep(start + time);
+    }
+
+    List<String> texts() throws StorageFailure {
+        return Mail.texts(store);
+    }
+
+    static Arrival stored(Object stream, long seq, String text) {
+        return Mail.arrival(stream, seq, text);
+    }
+
+    /** On a stream of its own. All have the same key. */
+    Arrival keyed(int sender, String text) {
+        var message = new StoredMessage("k" + streams++, 0, Mail.sender(sender), text.getBytes(ISO_8859_1));
+        return new Arrival(message, new byte[32], Mail.deadline(() -> 0));
+    }
+
+    Arrival late(Arrival arrival) {
+        return new Arrival(arrival.stored(), arrival.key(), Mail.deadline(() -> {
+            long now = clock.get();
+            isLateArrivalJudged = true;
+            return now;
+        }));
+    }
+
+    /** Sends new keys until no more are taken, and returns how many were. The reader acknowledges all. */
+    private long flood(IntUnaryOperator senderOfKey, long time) throws StorageFailure {
+        for (long total = 0; ; ) {
+            assertThat(total).as("keys are bounded").isLessThan(QUOTA);
+            var batch = new ArrayList<Arrival>();
+            for (String label = StreamLabels.next(); batch.size() < 1_000; keysSent++) {
+                var message = new StoredMessage(
+                        label, batch.size(), Mail.sender(senderOfKey.applyAsInt(keysSent)), new byte[1]);
+                batch.add(new Arrival(message, Bytes.of((long) keysSent), Mail.deadline(() -> 0)));
+            }
+            int taken = Collections.frequency(storeAt(time, batch.toArray(Arrival[]::new)), SAFE);
+            removeAll(time);
+            if (taken == 0) return total;
+            total += taken;
+        }
+    }
+}

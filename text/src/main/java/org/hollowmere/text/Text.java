@@ -1,0 +1,74 @@
+package org.hollowmere.text;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.FormatStyle;
+import java.util.Map;
+import java.util.ResourceBundle;
+import java.util.stream.Collectors;
+
+/** Every word that sources and journalists are shown, from {@code text.properties} or a translation beside it. */
+public final class Text {
+    private static final ResourceBundle BUNDLE = ResourceBundle.getBundle(Text.class.getPackageName() + ".text");
+
+    private Text() {}
+
+    public static String of(String key, Object... arguments) {
+        return BUNDLE.getString(key).formatted(arguments);
+    }
+
+    /** From the keys {@code problem_KEY} and {@code problem_KEY_hint}. */
+    public static Problem problem(String key, Object... arguments) {
+        return new Problem(of("problem_" + key, arguments), of("problem_" + key + "_hint", arguments));
+    }
+
+    /** A hint that speaks of options or commands has other words for a page, under {@code page_problem_KEY_hint}. */
+    public static String hintForPage(Problem problem) {
+        return BUNDLE.keySet().stream()
+                .filter(key -> key.endsWith("_hint") && BUNDLE.containsKey("page_" + key))
+                .filter(key -> BUNDLE.getString(key).equals(problem.hint()))
+                .findFirst()
+                .map(key -> of("page_" + key))
+                .orElse(problem.hint());
+    }
+
+    /** For templates. */
+    public static Map<String, String> all() {
+        return BUNDLE.keySet().stream().collect(Collectors.toMap(key -> key, BUNDLE::getString));
+    }
+
+    /** A stranger's text, without what could drive a terminal or reorder what follows it. */
+    public static String printable(String text) {
+        return text.replaceAll("\\R", "\n").replaceAll("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069&&[^\\n\\t]]", "?");
+    }
+
+    /** The start of a stranger's text, on one line of at most about {@code length} characters. */
+    public static String firstLine(String text, int length) {
+        String line = printable(text).strip().replaceAll("\\s+", " ");
+        if (line.codePointCount(0, line.length()) <= length) return line;
+        return line.substring(0, line.offsetByCodePoints(0, length)) + "…";
+    }
+
+    public static String size(long bytes) {
+        if (bytes < 1000) return of("size_0", bytes);
+        int power = Math.min((int) Math.log10((double) bytes) / 3, 3);
+        return of("size_" + power, bytes / Math.pow(1000, power));
+    }
+
+    /** As minutes and seconds, such as 2:05. */
+    public static String clock(Duration duration) {
+        return of("clock", duration.toMinutes(), duration.toSecondsPart());
+    }
+
+    public static String day(int day) {
+        return LocalDate.ofEpochDay(day).format(DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG));
+    }
+
+    public static String time(long unixSeconds) {
+        return DateTimeFormatter.ofLocalizedDateTime(FormatStyle.MEDIUM, FormatStyle.SHORT)
+                .format(Instant.ofEpochSecond(unixSeconds).atZone(ZoneId.systemDefault()));
+    }
+}

@@ -1,0 +1,26 @@
+package org.hollowmere.mail.box;
+
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.fuzz.Input;
+import org.hollowmere.fuzz.RoundTrip;
+import org.hollowmere.fuzz.Target;
+
+/** The records that only a mailbox's own disk has. */
+public final class MailFileTarget implements Target {
+    @Override
+    public void run(Input in) throws Malformed {
+        switch (in.below(4)) {
+            case 0 ->
+                RoundTrip.check(in, it -> LocalRecords.verify(it.rest()), (entry, out) -> out.bytes(entry.bytes()));
+            case 1 ->
+                RoundTrip.check(
+                        in,
+                        it -> Stamp.of(new Storage.Item(Stamp.NAME, 0, it.rest())),
+                        (stamp, out) -> out.bytes(stamp.toItem().body()));
+            case 2 ->
+                RoundTrip.check(
+                        in, it -> MessageKey.parse(it.rest()), (keys, out) -> out.bytes(MessageKey.toBytes(keys)));
+            default -> RoundTrip.check(in, PositionRanges::read, PositionRanges::write);
+        }
+    }
+}
