@@ -9,9 +9,9 @@ import org.hollowmere.core.wire.WireWriter;
  * @param run the writer that its mailbox's run had drawn
  * @param since the network's time at which it connected
  */
-record Asker(long run, long since) {
+public record Asker(long run, long since) {
     /** Of a peer's stream, and of what an earlier release stored. */
-    static final Asker UNKNOWN = new Asker(0, 0);
+    public static final Asker UNKNOWN = new Asker(0, 0);
 
     static final int SIZE = 2 * Long.BYTES;
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attempt null unless it was first written to hosts
  */
-record Parcel(
+public record Parcel(
         Position position,
         Object label,
         Address from,

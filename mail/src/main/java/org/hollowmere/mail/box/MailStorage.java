@@ -1,0 +1,59 @@
+package org.hollowmere.mail.box;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.FactStore;
+import org.hollowmere.node.Deadline;
+
+/** Where one mailbox's mail is kept: on a group of hosts, or on this disk. Several threads may use it at once. */
+public interface MailStorage extends FactStore, AutoCloseable {
+    /** What a receipt for mail that is kept here stands for. */
+    Receipt receipt();
+
+    /** Whether it is a round trip away, may take only some of a write's records, and may be used by other routers too. */
+    boolean isRemote();
+
+    Continuity continuity();
+
+    long quotaBytes();
+
+    /** The highest {@link Position#began} of all runs that ended before this one began. It is quick when it is repeated. */
+    long newestEpoch() throws StorageFailure;
+
+    /**
+     * Writes new mail, if there is room, and no parcel after its deadline. Nothing is taken back. Returns why some have failed, or
+     * throws why all have.
+     *
+     * @param labels each is a part of the parcel at its position, and must be on the same two hosts
+     */
+    Map<Position, StorageFailure> append(
+            List<Parcel> parcels, List<Fact.Label> labels, Map<Position, Deadline> deadlines, long networkTime)
+            throws StorageFailure;
+
+    /** Those of these letters that two hosts do not now say they have. It fetches no bodies. */
+    List<Position> notOnTwo(List<Position> letters) throws StorageFailure;
+
+    /** Only hosts can keep one. */
+    default Optional<? extends Drop> drop() {
+        return Optional.empty();
+    }
+
+    /** Whether it is of no more use until it is opened anew. It does not wait. */
+    default boolean hasFailed() {
+        return false;
+    }
+
+    /** Returns once it is known to answer. */
+    default void probe() throws StorageFailure {}
+
+    /** Whether writes take twice as long as they can. It does not wait. */
+    default boolean isCongested() {
+        return false;
+    }
+
+    @Override
+    void close();
+}

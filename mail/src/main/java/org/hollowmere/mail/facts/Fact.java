@@ -1,0 +1,60 @@
+package org.hollowmere.mail.facts;
+
+import java.util.List;
+import org.hollowmere.mail.box.Position;
+import org.jspecify.annotations.Nullable;
+
+/** A record about mail. Facts merge by union, in any order and any number of times, and outlive their mail. */
+public sealed interface Fact {
+    /** Of the entries or keys in one fact. */
+    int MAX_ENTRIES = 4096;
+
+    /**
+     * Under which names the keyed messages of one letter are shown. A storage keeps only a letter's highest pick, by ballot and then
+     * by count. A letter with more than {@link #MAX_ENTRIES} keys still has one pick.
+     *
+     * @param ballot below 2^39. It is 0 for a pick that a move or an upgrade has derived.
+     * @param count below 2^24. It rises with each pick under one ballot.
+     */
+    record Pick(Position letter, long stream, long ballot, long count, List<Copy> copies) implements Fact {
+        /** @param shownAs its own name, or another if it is shown alone. Null if another copy is shown for it. */
+        public record Copy(long seq, Key key, @Nullable MessageName shownAs) {}
+
+        public long rank() {
+            return ballot << 24 | count;
+        }
+    }
+
+    /** A reader went past these messages of a stream without them, on its way through that letter. */
+    record Skip(Position letter, long stream, List<Range> ranges) implements Fact {
+        public record Range(long first, long last) {}
+    }
+
+    /**
+     * A reader's label was used for the stream of that letter. A letter may have several, which differ in their times.
+     *
+     * @param label as text
+     * @param last the letter's last {@code seq}
+     * @param at the network's time, rounded down to 12 hours, at which it was stored or shown
+     * @param after the acks {@linkplain Ack.Entry#label under this label} that had been made before
+     */
+    record Label(Position letter, String label, long stream, long last, long at, List<MessageName> after)
+            implements Fact {}
+
+    /** What applications have acknowledged, as they sent it. */
+    record Ack(List<Entry> entries) implements Fact {
+        /**
+         * @param sentBy it reaches only letters that were sent by this time
+         * @param isExact whether it names its own message for certain. Otherwise it passes that one too, as it does those before it.
+         * @param label 0, or a hash of the reader's label that was taken to mean this stream. It then counts only
+         *     while no other stream is known to have had that label before.
+         */
+        public record Entry(long stream, long seq, long sentBy, boolean isExact, long label) {}
+    }
+
+    /** These keys are acknowledged for good. */
+    record Done(List<Key> keys) implements Fact {}
+
+    /** Every letter by address whose position began before this second is erased. It is written by {@link FactStore#raiseFloor}. */
+    record Floor(long began) implements Fact {}
+}

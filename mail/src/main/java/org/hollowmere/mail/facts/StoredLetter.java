@@ -1,0 +1,41 @@
+package org.hollowmere.mail.facts;
+
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.mail.box.Asker;
+import org.hollowmere.mail.box.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of mail, opened: a parcel that came by the mailbox's address, or a letter in its drop.
+ *
+ * @param stream as in {@link MessageName}
+ * @param label the string or number that a reader chose for the stream, if one opened it
+ * @param asker that reader
+ * @param sentAt by the network's time, or 0 if it is not known. A move does not change it.
+ * @param previous the stream's letter before this one, or the start if none is known
+ * @param isPreviousStored whether that one had its receipt when this was sent
+ * @param replyTo the address of the sender's own drop
+ * @param messages at least one. Their {@code seq}s rise, and leave out known resends.
+ */
+public record StoredLetter(
+        Position position,
+        long stream,
+        @Nullable Object label,
+        Asker asker,
+        Address from,
+        long sentAt,
+        Position previous,
+        boolean isPreviousStored,
+        @Nullable String replyTo,
+        List<Part> messages) {
+    public record Part(long seq, @Nullable Key key, byte[] data) {}
+
+    public long first() {
+        return messages.getFirst().seq();
+    }
+
+    public long last() {
+        return messages.getLast().seq();
+    }
+}
