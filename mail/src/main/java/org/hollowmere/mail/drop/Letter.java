@@ -1,5 +1,7 @@
 package org.hollowmere.mail.drop;
 
+import java.util.ArrayList;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -57,7 +59,11 @@ public record Letter(
     }
 
     /** With a sender that is proven. */
-    public record Opened(Address from, Letter letter) {}
+    public record Opened(Address from, Letter letter) {
+        public Heading heading() {
+            return Heading.of(letter.messages.getFirst().header(), from).withReplyTo(letter.replyTo.map(ReplyTo::drop));
+        }
+    }
 
     public Letter with(Optional<ReplyTo> other) {
         return new Letter(stream, first, previous, isPreviousStored, other, messages);
@@ -77,7 +83,9 @@ public record Letter(
         Encoding.writeOptional(out, previous, (it, _) -> out.bytes(it.toBytes()));
         Encoding.writeOptional(out.flag(isPreviousStored), replyTo, ReplyTo::write);
         Encoding.writeList(out, messages, (it, _) -> Encoding.writeLongBlob(out.blob(it.key()), it.data()));
-        // Its length shows neither whether it begins a stream, nor whether its sender has a drop.
+        byte[] header = messages.getFirst().header();
+        // Its length shows neither whether it begins a stream or answers one, nor whether its sender has a drop.
+        out.blob(header).zeros(Math.max(0, Heading.USUAL_BYTES - header.length));
         if (previous.isEmpty()) out.zeros(Position.SIZE);
         if (replyTo.isEmpty()) out.zeros(DropAddress.MAX_BYTES + Pass.SIZE);
         byte[] sealed = Suite.seal(
@@ -122,12 +130,20 @@ public record Letter(
                 Encoding.optional(in, Position::read),
                 in.flag(),
                 Encoding.optional(in, ReplyTo::read),
-                Encoding.list(in, MAX_MESSAGES, Letter::message));
-        if (letter.messages.isEmpty()
-                || letter.first < 0
+                messages(in));
+        if (letter.first < 0
                 || letter.first > MAX_SEQ
                 || letter.previous.isEmpty() != (letter.first == 0)) throw new Malformed("its numbers are wrong");
         return letter;
+    }
+
+    /** A stored letter may be older than headers, and then has only padding there. */
+    private static List<Message> messages(WireReader in) throws Malformed {
+        var messages = new ArrayList<>(Encoding.list(in, MAX_MESSAGES, Letter::message));
+        byte[] header = in.remaining() < Short.BYTES ? new byte[0] : in.blob();
+        if (messages.isEmpty() || header.length > Message.MAX_HEADER) throw new Malformed("its messages are wrong");
+        messages.set(0, messages.getFirst().withHeader(header));
+        return List.copyOf(messages);
     }
 
     private static Message message(WireReader in) throws Malformed {

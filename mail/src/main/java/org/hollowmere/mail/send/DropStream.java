@@ -76,6 +76,10 @@ public final class DropStream implements Stream {
     private final long id = Platform.current().random().nextLong();
     private final Deque<Draft> unsettled = new ArrayDeque<>(0);
     private final Timer timer;
+
+    /** The first message's. Every letter repeats it, since the owner may have erased the first. */
+    private byte[] header = {};
+
     private long nextSeq;
     private Optional<Position> lastSent = Optional.empty();
     private long lastUsedAt;
@@ -137,7 +141,8 @@ public final class DropStream implements Stream {
             unsettled.add(draft);
             size += LETTER_OVERHEAD;
         }
-        draft.messages.add(message);
+        if (nextSeq == 0) header = message.header();
+        draft.messages.add(message.withHeader(header));
         draft.via.onGrown(draft, size);
         lastUsedAt = outbox.host.loop().now();
         timer.noLaterThan(lastUsedAt + LOOK_MILLIS);

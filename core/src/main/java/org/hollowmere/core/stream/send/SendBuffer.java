@@ -191,7 +191,7 @@ public final class SendBuffer {
 
     /** Whether a message would go into the memory of a loan. That is for what is on its way, and not for a queue. */
     public boolean mayBorrow(int dataBytes) {
-        int cost = MemoryBudget.costOf(dataBytes + MessageFrame.MAX_SIZE - Message.MAX_DATA);
+        int cost = MemoryBudget.costOf(dataBytes + MessageFrame.OVERHEAD);
         return unsentBytes < Loans.UNIT && borrowedBytes < loanOffered && cost <= loans.room();
     }
 

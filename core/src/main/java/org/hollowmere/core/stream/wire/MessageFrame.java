@@ -11,27 +11,47 @@ import org.hollowmere.core.wire.WireWriter;
  */
 public record MessageFrame(long deadline, Message message) {
     static final int HEADER = 5;
-    public static final int MAX_SIZE = HEADER + Message.MAX_KEY + Message.MAX_DATA;
+    /** What a message without a {@link Message#header} adds to its data, at most. */
+    public static final int OVERHEAD = HEADER + Message.MAX_KEY;
+
+    public static final int MAX_SIZE = OVERHEAD + Short.BYTES + Message.MAX_HEADER + Message.MAX_DATA;
+
+    /** In the byte that has the key's length. */
+    private static final int HAS_HEADER = 0x80;
 
     public static int sizeOf(Message message) {
-        return HEADER + message.key().length + message.data().length;
+        int header = message.header().length;
+        return HEADER + message.key().length + (header == 0 ? 0 : Short.BYTES + header) + message.data().length;
     }
 
     public static MessageFrame read(byte[] bytes) throws Malformed {
         var in = new WireReader(bytes);
         long deadline = in.u32() * 1000;
-        byte[] key = in.bytes(in.u8());
-        if (key.length > Message.MAX_KEY || in.remaining() > Message.MAX_DATA) throw new Malformed("too large");
-        return new MessageFrame(deadline, new Message(in.rest(), key));
+        int parts = in.u8();
+        byte[] key = in.bytes(parts & ~HAS_HEADER);
+        byte[] header = (parts & HAS_HEADER) == 0 ? new byte[0] : in.blob();
+        if (key.length > Message.MAX_KEY || header.length > Message.MAX_HEADER || in.remaining() > Message.MAX_DATA)
+            throw new Malformed("too large");
+        return new MessageFrame(deadline, new Message(in.rest(), key, header));
     }
 
     public Fragment fragment(long seq, int index) {
         int size = sizeOf(message);
         int length = Fragment.length(size, index);
+        int from = index * Fragment.MAX_BYTES;
+        int dataAt = size - message.data().length;
         var out = new WireWriter(length);
-        if (index == 0) out.u32(deadline / 1000).u8(message.key().length).bytes(message.key());
-        int from = Math.max(0, index * Fragment.MAX_BYTES - HEADER - message.key().length);
-        out.bytes(message.data(), from, length - out.length());
+        if (from < dataAt) out.bytes(beforeData(dataAt), from, Math.min(length, dataAt - from));
+        out.bytes(message.data(), Math.max(0, from - dataAt), length - out.length());
         return new Fragment(seq, size, index, out.toBytes());
+    }
+
+    private byte[] beforeData(int length) {
+        boolean hasHeader = message.header().length > 0;
+        var out = new WireWriter(length)
+                .u32(deadline / 1000)
+                .u8(message.key().length | (hasHeader ? HAS_HEADER : 0))
+                .bytes(message.key());
+        return (hasHeader ? out.blob(message.header()) : out).toBytes();
     }
 }
