@@ -159,10 +159,16 @@ public final class Client implements Closeable {
         return receipt == null ? null : receipt.until();
     }
 
-    /** The drop of a message's sender, proven to be theirs. Null if they have none, or did not write to our drop. */
+    /** The drop of a message's sender, proven to be theirs. Null if they have none, or we are no mailbox. */
     public @Nullable String replyTo(Event.Message message) {
         EventDetails details = inbox.detailsOf(message);
         return details == null ? null : details.replyTo();
+    }
+
+    /** The label of our own stream that a message answers, also if it has come on another. Null if it answers none. */
+    public @Nullable String answers(Event.Message message) {
+        EventDetails details = inbox.detailsOf(message);
+        return details == null ? null : details.answers();
     }
 
     /** The invited reader who sent a message. Null unless our address is private, and they opened the stream. */

@@ -1,5 +1,7 @@
 package org.hollowmere.client;
 
+import java.util.Objects;
+
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,7 @@ record EventDetails(
         String as,
         @Nullable Instant until,
         @Nullable String replyTo,
+        @Nullable String answers,
         @Nullable String reader,
         boolean gap) {
     static EventDetails of(Fields line) {
@@ -17,7 +20,12 @@ record EventDetails(
                 line.all().get("as") instanceof String as ? as : "acknowledged",
                 line.all().get("until") instanceof Long until ? Instant.ofEpochMilli(until) : null,
                 line.all().get("reply_to") instanceof String drop ? drop : null,
+                Objects.toString(line.all().get("answers"), null),
                 line.all().get("reader") instanceof String reader ? reader : null,
                 line.flag("gap"));
+    }
+
+    boolean addsToMessage() {
+        return replyTo != null || answers != null || reader != null || gap;
     }
 }

@@ -108,7 +108,7 @@ final class IncomingLines {
             receipts.remove(closed.stream());
         }
         if (!(unread.event instanceof Event.Message message)) return true;
-        if (unread.details.replyTo() != null || unread.details.reader() != null || unread.details.gap())
+        if (unread.details.addsToMessage())
             messages.put(message, unread.details);
         if (System.currentTimeMillis() >= unread.details.deadline())
             droppedFrom.putIfAbsent(message.stream(), message.seq());

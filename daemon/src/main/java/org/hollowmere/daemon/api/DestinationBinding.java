@@ -20,6 +20,11 @@ interface DestinationBinding {
         return null;
     }
 
+    /** What such a stream brings back, so that the peer knows which of its own is answered. */
+    default byte[] ticketOf(String label) {
+        return new byte[0];
+    }
+
     void ack(String label, long seq, ApiReply reply) throws Rejection;
 
     /** Called after output was written, when the application may have room for more. */

@@ -54,13 +54,16 @@ final class LabelledStreams implements Outbox.Listener {
 
     void send(Object label, @Nullable Recipient to, Message message, DestinationBinding binding, ApiReply reply)
             throws Rejection {
+        Message next = message;
         LabelledStream labelled = find(label, binding);
         if (labelled == null) {
             String name = label.toString();
             Recipient peer = ended.contains(name) ? null : StreamLabels.isRouters(name) ? binding.answerTo(name) : to;
             if (peer == null) throw whyUnknown(name);
             try {
-                labelled = add(label, peer.connect(binding));
+                Stream stream = peer.connect(binding);
+                labelled = add(label, stream);
+                next = message.withHeader(binding.outbox().headingOf(stream, label, binding.ticketOf(name)).toBytes());
             } catch (Refused e) {
                 // Otherwise a send pipelined behind this one might open the stream, and arrive as its first message.
                 retire(label);
@@ -71,7 +74,7 @@ final class LabelledStreams implements Outbox.Listener {
             throw Rejection.badRequest("That stream is connected to another address. Use a new label.");
         }
         overrun = !waitingSends.hasRoom();
-        labelled.send(message, reply);
+        labelled.send(next, reply);
     }
 
     void close(Object label, DestinationBinding binding, ApiReply reply) throws Rejection {

@@ -147,6 +147,8 @@ final class ListenCommand extends ClientCommand {
         if (message.again()) line.put("again", true);
         String replyTo = router.replyTo(message);
         if (replyTo != null) line.put("reply_to", replyTo);
+        String answers = router.answers(message);
+        if (answers != null) line.put("answers", answers);
         String heading = "From " + message.from() + (message.again() ? " (possibly a duplicate):" : ":");
         if (router.followsGap(message)) {
             line.put("gap", true);

@@ -17,6 +17,14 @@ public record Position(long began, long writer, long count) implements Comparabl
     /** Before every record. */
     public static final Position START = new Position(0, 0, 0);
 
+    private static final long FLAGS = 3L << 62;
+    private static final long MOVED = 1L << 62;
+
+    /** That which names a move. Its records have this position {@linkplain #withNumber with other numbers}. */
+    public static Position ofMove(long seconds, long writer) {
+        return new Position(seconds, writer, MOVED);
+    }
+
     /** Of a letter in the {@link Drop}, which has its time and its hash there. No writer's count is negative. */
     public static Position inDrop(long seconds, long high, long low) {
         return new Position(seconds, high, low | Long.MIN_VALUE);
@@ -28,6 +36,16 @@ public record Position(long began, long writer, long count) implements Comparabl
 
     public boolean isInDrop() {
         return count < 0;
+    }
+
+    /** Of a record that a {@link Move} has brought. It counts only once that move, which is its writer, has ended. */
+    public boolean isMoved() {
+        return (count & FLAGS) == MOVED;
+    }
+
+    /** Another position of the same epoch, and of the same move if it is of one. */
+    public Position withNumber(long number) {
+        return withCount((count & FLAGS) | (number & ~FLAGS));
     }
 
     public byte[] toBytes() {

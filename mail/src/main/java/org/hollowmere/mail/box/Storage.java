@@ -28,7 +28,15 @@ public interface Storage extends AutoCloseable {
         /** What a storage keeps for itself. */
         OWN,
         /** Each lists the fingerprints of some messages that a {@link Move} has brought. They stay for ever. In a file, each lists parcels of a move that was abandoned. */
-        MOVED
+        MOVED,
+        // These five have the facts, as in FactFormat.
+        PICKS,
+        SKIPS,
+        LABELS,
+        ACKS,
+        DONE,
+        /** Each says that a {@link Move} has ended, or marks the mailbox in some other way. They stay for ever. */
+        MARKS
     }
 
     record Name(Section section, Position position) {}

@@ -1,5 +1,9 @@
 package org.hollowmere.mail.send;
 
+import java.util.Optional;
+import org.hollowmere.mail.drop.Heading;
+import org.hollowmere.core.crypto.Address;
+
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,6 +101,25 @@ public final class Outbox implements Sleep.Listener {
         var stream = new DropStream(this, to);
         streams.add(stream);
         return stream;
+    }
+
+    /**
+     * For a stream that the sender opens. There is a ticket only if an answer can come on another stream.
+     *
+     * @param answers the ticket of the peer's stream that it answers, or empty
+     */
+    public Heading headingOf(Stream stream, Object label, byte[] answers) {
+        boolean isToDrop = stream instanceof DropStream; // Its letters name the sender's drop anyway.
+        Optional<DropAddress> replyTo =
+                Optional.ofNullable(sender.ownDrop).filter(_ -> !isToDrop).map(HostedDrop::address);
+        byte[] ticket =
+                isToDrop || replyTo.isPresent() ? Heading.ticket(sender.keys, stream.peer(), label) : new byte[0];
+        return new Heading(replyTo, ticket, answers);
+    }
+
+    /** The label of this sender's stream that a peer's message answers. */
+    public Optional<Object> labelAnsweredBy(Heading heading, Address peer) {
+        return heading.answeredLabel(sender.keys, peer);
     }
 
     /** The listener is told nothing more. */
