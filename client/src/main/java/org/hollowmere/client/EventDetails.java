@@ -1,8 +1,7 @@
 package org.hollowmere.client;
 
-import java.util.Objects;
-
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What an event's line says besides the {@link Event}, whose records cannot grow without breaking record patterns. */

@@ -108,8 +108,7 @@ final class IncomingLines {
             receipts.remove(closed.stream());
         }
         if (!(unread.event instanceof Event.Message message)) return true;
-        if (unread.details.addsToMessage())
-            messages.put(message, unread.details);
+        if (unread.details.addsToMessage()) messages.put(message, unread.details);
         if (System.currentTimeMillis() >= unread.details.deadline())
             droppedFrom.putIfAbsent(message.stream(), message.seq());
         return !droppedFrom.containsKey(message.stream());

@@ -63,7 +63,9 @@ final class LabelledStreams implements Outbox.Listener {
             try {
                 Stream stream = peer.connect(binding);
                 labelled = add(label, stream);
-                next = message.withHeader(binding.outbox().headingOf(stream, label, binding.ticketOf(name)).toBytes());
+                next = message.withHeader(binding.outbox()
+                        .headingOf(stream, label, binding.ticketOf(name))
+                        .toBytes());
             } catch (Refused e) {
                 // Otherwise a send pipelined behind this one might open the stream, and arrive as its first message.
                 retire(label);

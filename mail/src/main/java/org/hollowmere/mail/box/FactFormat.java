@@ -47,7 +47,8 @@ public final class FactFormat {
             }
             case Fact.Skip skip -> {
                 out.bytes(skip.letter().toBytes()).i64(skip.stream());
-                for (Fact.Skip.Range range : skip.ranges()) out.i64(range.first()).i64(range.last());
+                for (Fact.Skip.Range range : skip.ranges())
+                    out.i64(range.first()).i64(range.last());
                 yield byContent(Section.SKIPS, skip.letter(), out.toBytes());
             }
             case Fact.Label label -> {
@@ -58,7 +59,11 @@ public final class FactFormat {
             }
             case Fact.Ack ack -> {
                 for (Fact.Ack.Entry it : ack.entries())
-                    out.i64(it.stream()).i64(it.seq()).i64(it.sentBy()).flag(it.isExact()).i64(it.label());
+                    out.i64(it.stream())
+                            .i64(it.seq())
+                            .i64(it.sentBy())
+                            .flag(it.isExact())
+                            .i64(it.label());
                 yield new Item(new Name(Section.ACKS, byTime.get()), 0, out.toBytes());
             }
             case Fact.Done done -> {

@@ -29,7 +29,7 @@ public record MessageKey(byte[] digest, long storedAt) {
     static final long DROP_RECORD_VERSION = 2;
 
     /** Empty for a message without a key. */
-    static byte[] digest(Address sender, byte[] key) {
+    public static byte[] digest(Address sender, byte[] key) {
         return key.length == 0 ? key : Arrays.copyOf(Suite.crypto().hash(sender.reveal(), key), DIGEST_BYTES);
     }
 

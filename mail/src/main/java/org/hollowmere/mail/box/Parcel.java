@@ -1,23 +1,30 @@
 package org.hollowmere.mail.box;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.drop.Heading;
+import org.hollowmere.mail.facts.Key;
+import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Some messages of one stream, in order. They are one record, so a host has all of them or none.
  *
  * @param attempt null unless it was first written to hosts
+ * @param header that of its stream's first message
  */
 public record Parcel(
         Position position,
@@ -26,7 +33,8 @@ public record Parcel(
         long storedAt,
         List<Letter> letters,
         Asker asker,
-        @Nullable Attempt attempt) {
+        @Nullable Attempt attempt,
+        byte[] header) {
     /** What a letter adds to a parcel besides its data, at most. */
     static final int LETTER_OVERHEAD = 32;
 
@@ -36,11 +44,19 @@ public record Parcel(
     private static final int HAS_ATTEMPT = 1;
     private static final int HAS_ASKER = 2;
     private static final int HAS_PREVIOUS = 4;
+    private static final int HAS_HEADER = 8;
 
     private static final int BYTES_ON_DISK = 8 << 10;
 
     /** @param digest of its key, or empty */
-    record Letter(long seq, byte[] digest, byte[] data) {}
+    record Letter(long seq, byte[] digest, byte[] data) {
+        private static Letter read(WireReader in) throws Malformed {
+            var it = new Letter(in.i64(), in.bytes(in.u8()), Encoding.longBlob(in, Message.MAX_DATA));
+            if (it.digest.length != 0 && it.digest.length != MessageKey.DIGEST_BYTES)
+                throw new Malformed("a digest's length is wrong");
+            return it;
+        }
+    }
 
     /**
      * What a {@link LogRecovery} needs to know of the write.
@@ -53,19 +69,55 @@ public record Parcel(
 
     /** With no letters yet. */
     Parcel(Position position, Object label, Address from, long storedAt) {
-        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, null);
+        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, null, new byte[0]);
     }
 
     Parcel at(Position other) {
-        return new Parcel(other, label, from, storedAt, letters, asker, attempt);
+        return new Parcel(other, label, from, storedAt, letters, asker, attempt, header);
     }
 
     Parcel askedBy(Asker reader) {
-        return new Parcel(position, label, from, storedAt, letters, reader, attempt);
+        return new Parcel(position, label, from, storedAt, letters, reader, attempt, header);
     }
 
     Parcel with(Attempt first) {
-        return new Parcel(position, label, from, storedAt, letters, asker, first);
+        return new Parcel(position, label, from, storedAt, letters, asker, first, header);
+    }
+
+    /** @param previous the parcel before it on its stream, which has had its receipt */
+    Parcel after(Position previous) {
+        return with(new Attempt(0, 0, previous));
+    }
+
+    Parcel withHeader(byte[] other) {
+        return new Parcel(position, label, from, storedAt, letters, asker, attempt, other);
+    }
+
+    /** @param isRemote whether hosts keep it */
+    public StoredLetter toLetter(boolean isRemote) {
+        long sentAt = storedAt == Import.UNDATED ? 0 : storedAt;
+        return new StoredLetter(
+                position,
+                stream(isRemote),
+                hasReadersLabel() ? label : null,
+                asker,
+                from,
+                sentAt,
+                previous(),
+                true,
+                Heading.of(header, from),
+                letters.stream()
+                        .map(it -> new StoredLetter.Part(
+                                it.seq, it.digest.length == 0 ? null : Key.of(it.digest, sentAt, false), it.data))
+                        .toList());
+    }
+
+    /** An earlier release recorded no asker. The runs of a file follow each other, so there the label alone names the stream. */
+    private long stream(boolean isRemote) {
+        if (!hasReadersLabel()) return StreamLabels.numberOf(label.toString());
+        long writer = isRemote && asker.equals(Asker.UNKNOWN) && !position.isMoved() ? position.writer() : 0;
+        byte[] text = label.toString().getBytes(StandardCharsets.UTF_8);
+        return Bytes.i64(Suite.hash("mail label", Bytes.of(writer), asker.toBytes(), text), 0);
     }
 
     Position previous() {
@@ -78,23 +130,26 @@ public record Parcel(
 
     /** Its record, after its note if it needs one from the start. */
     List<Item> toItems() {
+        return hasReadersLabel() ? List.of(blankNote().toItem(), toItem()) : List.of(toItem());
+    }
+
+    public Item toItem() {
         boolean hasAsker = !asker.equals(Asker.UNKNOWN);
         boolean hasPrevious = !previous().equals(Position.START);
         int parts = (attempt != null ? HAS_ATTEMPT : 0) + (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
+        if (header.length > 0) parts += HAS_HEADER;
         var out = new WireWriter(size()).u8(VERSION + parts).flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
         if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
         if (hasPrevious) out.bytes(previous().toBytes());
         if (hasAsker) out.bytes(asker.toBytes());
+        if (header.length > 0) out.blob(header);
         for (Letter letter : letters) {
             out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
             out.u32(letter.data.length).bytes(letter.data);
         }
-        var items = new ArrayList<Item>();
-        if (hasReadersLabel()) items.add(blankNote().toItem());
-        items.add(new Item(new Name(Section.PARCELS, position), 0, out.toBytes()));
-        return items;
+        return new Item(new Name(Section.PARCELS, position), 0, out.toBytes());
     }
 
     /** A disk writes a parcel anew for each ack of a part, so it keeps them short. */
@@ -107,7 +162,7 @@ public record Parcel(
         List<Letter> left = letters.stream()
                 .map(it -> seqs.test(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
                 .toList();
-        return new Parcel(position, label, from, storedAt, left, asker, attempt);
+        return new Parcel(position, label, from, storedAt, left, asker, attempt, header);
     }
 
     List<KeyPin> keyed() {
@@ -122,17 +177,19 @@ public record Parcel(
     }
 
     /** A little more than its length as bytes. */
-    int size() {
+    public int size() {
         return (attempt == null && asker.equals(Asker.UNKNOWN) ? 64 : 112)
                 + 3 * label.toString().length()
+                + header.length
                 + letters.stream()
                         .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
                         .sum();
     }
 
-    static Parcel of(Item item) throws Malformed {
+    public static Parcel of(Item item) throws Malformed {
         var in = new WireReader(item.body());
-        int parts = Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS) - VERSION;
+        int parts =
+                Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS + HAS_HEADER) - VERSION;
         if ((parts & (HAS_ATTEMPT | HAS_PREVIOUS)) == HAS_PREVIOUS)
             throw new Malformed("only hosts keep a previous parcel");
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
@@ -142,13 +199,12 @@ public record Parcel(
                 ? null
                 : new Attempt(in.i64(), in.i64(), (parts & HAS_PREVIOUS) == 0 ? Position.START : Position.read(in));
         Asker asker = (parts & HAS_ASKER) != 0 ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
+        byte[] header = (parts & HAS_HEADER) != 0 ? in.blob() : new byte[0];
         if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
         var letters = new ArrayList<Letter>();
-        do
-            letters.add(new Letter(
-                    in.i64(), in.bytes(in.u8()), in.bytes((int) Math.min(in.u32(), Message.MAX_DATA + 1))));
+        do letters.add(Letter.read(in));
         while (in.remaining() > 0);
-        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, attempt);
+        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, attempt, header);
     }
 
     private static Object number(String digits) throws Malformed {

@@ -25,6 +25,11 @@ public final class StreamLabels {
         return PREFIX + HexFormat.of().toHexDigits(number);
     }
 
+    /** Of one of the router's. */
+    public static long numberOf(String label) {
+        return HexFormat.fromHexDigitsToLong(label, PREFIX.length(), label.length());
+    }
+
     public static boolean isRouters(String label) {
         return FORM.matcher(label).matches();
     }

@@ -1,8 +1,8 @@
 package org.hollowmere.mail.drop;
 
 import java.util.Optional;
-import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.wire.Malformed;

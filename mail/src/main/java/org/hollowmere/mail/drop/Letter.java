@@ -1,7 +1,6 @@
 package org.hollowmere.mail.drop;
 
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -131,9 +130,8 @@ public record Letter(
                 in.flag(),
                 Encoding.optional(in, ReplyTo::read),
                 messages(in));
-        if (letter.first < 0
-                || letter.first > MAX_SEQ
-                || letter.previous.isEmpty() != (letter.first == 0)) throw new Malformed("its numbers are wrong");
+        if (letter.first < 0 || letter.first > MAX_SEQ || letter.previous.isEmpty() != (letter.first == 0))
+            throw new Malformed("its numbers are wrong");
         return letter;
     }
 

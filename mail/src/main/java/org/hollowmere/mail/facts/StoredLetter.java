@@ -4,6 +4,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.mail.box.Asker;
 import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.drop.Heading;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentAt by the network's time, or 0 if it is not known. A move does not change it.
  * @param previous the stream's letter before this one, or the start if none is known
  * @param isPreviousStored whether that one had its receipt when this was sent
- * @param replyTo the address of the sender's own drop
+ * @param heading where answers go, and what it answers
  * @param messages at least one. Their {@code seq}s rise, and leave out known resends.
  */
 public record StoredLetter(
@@ -27,7 +28,7 @@ public record StoredLetter(
         long sentAt,
         Position previous,
         boolean isPreviousStored,
-        @Nullable String replyTo,
+        Heading heading,
         List<Part> messages) {
     public record Part(long seq, @Nullable Key key, byte[] data) {}
 

@@ -1,18 +1,16 @@
 package org.hollowmere.mail.send;
 
-import java.util.Optional;
-import org.hollowmere.mail.drop.Heading;
-import org.hollowmere.core.crypto.Address;
-
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Outcome;
@@ -23,6 +21,7 @@ import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropKey;
+import org.hollowmere.mail.drop.Heading;
 import org.hollowmere.mail.hosts.HostedDrop;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Reactor;

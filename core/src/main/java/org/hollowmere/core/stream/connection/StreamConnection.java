@@ -227,7 +227,9 @@ final class StreamConnection
     @Override
     public long send(Message message) throws Refused {
         if (closing || ended) throw new Refused(Reason.STREAM_CLOSED);
-        if (message.data().length > Message.MAX_DATA || message.key().length > Message.MAX_KEY || message.header().length > Message.MAX_HEADER) {
+        if (message.data().length > Message.MAX_DATA
+                || message.key().length > Message.MAX_KEY
+                || message.header().length > Message.MAX_HEADER) {
             throw new Refused(Reason.TOO_LARGE);
         }
         if (!hasRoomFor(message.data().length)) throw new Refused(Reason.NO_CAPACITY);
