@@ -36,7 +36,7 @@ import org.hollowmere.daemon.fixture.Wire;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
-import org.hollowmere.mail.box.StreamLabels;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.sqlite.RollbackJournal;

@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.AckResult;
-import org.hollowmere.mail.box.StorageFailure;
-import org.hollowmere.mail.box.StorageFailure.Kind;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 

@@ -11,8 +11,8 @@ import org.hollowmere.mail.box.LogRecovery;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.AckResult;
 import org.hollowmere.mail.box.MailStore.Shown;
-import org.hollowmere.mail.box.StreamLabels;
 import org.hollowmere.mail.box.StreamMarks;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */

@@ -3,8 +3,8 @@ package org.hollowmere.mail;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.mail.box.StorageFailure;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /** The application that reads a mailbox. Like a destination's listener, but it is given stored messages. */

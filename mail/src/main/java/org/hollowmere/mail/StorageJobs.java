@@ -5,7 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one mailbox's work on its {@link MailStore}, off the router's thread. Its callers each bound their own jobs. */

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -14,7 +14,7 @@ import java.util.Map;
 import org.hollowmere.mail.box.Continuity;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.OneCopyStorage;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.BeforeEach;

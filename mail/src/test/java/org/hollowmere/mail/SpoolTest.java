@@ -19,7 +19,7 @@ import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.SpoolingStorage;
 import org.hollowmere.mail.box.Storage;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

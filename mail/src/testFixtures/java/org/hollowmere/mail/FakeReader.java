@@ -5,8 +5,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.mail.box.StorageFailure;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Takes all that a mailbox shows it, and acknowledges nothing. */

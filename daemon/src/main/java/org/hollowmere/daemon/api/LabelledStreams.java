@@ -11,7 +11,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.mail.box.StreamLabels;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.send.DropStream;
 import org.hollowmere.mail.send.Outbox;
 import org.hollowmere.node.Budget;

@@ -11,7 +11,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.drops.MailModel.Mail;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.mail.Placement;
-import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.hosts.Revocation;

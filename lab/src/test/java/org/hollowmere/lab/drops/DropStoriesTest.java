@@ -19,7 +19,7 @@ import org.hollowmere.lab.faults.LyingHost.Lie;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.mail.box.StreamLabels;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.jspecify.annotations.Nullable;
 
 /** What docs/application-socket.md says of a mailbox, judged only by what its senders and readers are told. */

@@ -27,7 +27,7 @@ import org.hollowmere.mail.MailboxCursor;
 import org.hollowmere.mail.Mailboxes;
 import org.hollowmere.mail.Placement;
 import org.hollowmere.mail.Reader;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Budget;

@@ -18,7 +18,7 @@ import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.Storage;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.hosts.HostedDrop;

@@ -2,6 +2,7 @@ package org.hollowmere.mail.box;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 

@@ -11,6 +11,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
 

@@ -3,6 +3,8 @@ package org.hollowmere.mail.box;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /**

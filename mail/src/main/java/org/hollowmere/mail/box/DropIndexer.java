@@ -1,6 +1,8 @@
 package org.hollowmere.mail.box;
 
 import org.hollowmere.core.stream.Message;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Enters the letters of one {@link Drop.Walk} in the {@link ParcelIndex}, and in the {@link Lineup} of its pass, if it has one. */

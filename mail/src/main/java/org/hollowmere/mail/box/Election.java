@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.CopyList.Named;
 import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;

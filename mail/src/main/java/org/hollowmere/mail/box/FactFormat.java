@@ -13,6 +13,7 @@ import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.MessageName;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
 

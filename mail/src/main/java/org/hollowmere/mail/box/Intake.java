@@ -14,6 +14,8 @@ import java.util.function.LongSupplier;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Verdict;
 import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.Deadline;
 
 /** One batch of new mail on its way to the storage.  */

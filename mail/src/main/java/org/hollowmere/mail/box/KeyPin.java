@@ -7,6 +7,8 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.store.wire.Suite;
 
 /** Names one stored copy of a keyed message. */

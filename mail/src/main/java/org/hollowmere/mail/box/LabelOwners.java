@@ -12,6 +12,10 @@ import java.util.Set;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.store.wire.Suite;
 
 /**

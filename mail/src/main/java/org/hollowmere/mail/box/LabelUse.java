@@ -7,6 +7,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
 
 /** Says that mail of a stream with a reader's label has been erased. It has the form of a key, and lasts as long. */
 record LabelUse(MessageKey key) {

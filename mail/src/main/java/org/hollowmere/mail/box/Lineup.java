@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.MailStore.Shown;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /** The parcels of one kind that a pass has met, until it is settled which of their messages it shows. For one thread at a time. */

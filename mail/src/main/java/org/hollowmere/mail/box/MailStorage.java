@@ -6,6 +6,8 @@ import java.util.Optional;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.FactStore;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.Deadline;
 
 /** Where one mailbox's mail is kept: on a group of hosts, or on this disk. Several threads may use it at once. */

@@ -5,6 +5,8 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Position;
 
 /**
  * What a reader must know of a parcel before it has fetched it. A parcel has one if a part of it is acknowledged, or if a

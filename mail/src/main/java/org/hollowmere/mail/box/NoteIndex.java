@@ -4,6 +4,8 @@ import java.util.Optional;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 
 /** The furthest {@link Note} that has been seen on each parcel. */
 record NoteIndex(Scratch scratch) {

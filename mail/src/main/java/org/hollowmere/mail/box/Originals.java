@@ -3,6 +3,8 @@ package org.hollowmere.mail.box;
 import java.util.List;
 import java.util.Optional;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 
 /**
  * What this run knows of the unacknowledged copies of keyed messages: which have been chosen for showing, and which readers have

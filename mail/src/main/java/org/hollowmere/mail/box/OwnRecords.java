@@ -16,6 +16,8 @@ import java.util.function.LongSupplier;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 

@@ -10,6 +10,9 @@ import java.util.TreeSet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.mail.box.MailStore.Shown;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 
 /** The parcels that this run has fetched and not erased, without their data. */
 final class ParcelIndex {

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.facts.Position;
 
 /** A set of positions, as ranges of counts within writers' epochs. */
 final class PositionRanges {

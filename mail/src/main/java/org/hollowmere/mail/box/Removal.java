@@ -13,6 +13,9 @@ import org.hollowmere.mail.box.ParcelIndex.Row;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StreamLabels;
 
 /**
  * Carries out some acknowledgements, and is all that erases confirmed mail. A message goes only if an ack names it, or if its

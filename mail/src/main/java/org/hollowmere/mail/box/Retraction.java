@@ -3,6 +3,7 @@ package org.hollowmere.mail.box;
 import java.util.List;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.facts.StorageFailure;
 
 /** Takes back parcels that had no receipt. Another run may have shown them, so their readers' labels count as used. */
 final class Retraction {

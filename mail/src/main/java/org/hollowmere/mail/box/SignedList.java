@@ -8,6 +8,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
 
 /**
  * A writer's word that two hosts have signed for each of its parcels up to a count, or that it has taken them back. It outranks a

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.platform.Futures;

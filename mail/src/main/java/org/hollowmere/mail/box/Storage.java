@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.Deadline;
 
 /**

@@ -3,6 +3,7 @@ package org.hollowmere.mail.box;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.store.platform.Futures;
 
 /** A queue lock, as Craig's. Unlike a monitor, it can be held while waiting for hosts in the lab's virtual time too. */

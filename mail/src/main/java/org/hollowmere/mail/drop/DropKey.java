@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.wire.Suite;

@@ -11,7 +11,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;

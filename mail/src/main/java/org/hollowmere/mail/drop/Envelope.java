@@ -4,7 +4,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.mail.box.Position;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.wire.Encoding;

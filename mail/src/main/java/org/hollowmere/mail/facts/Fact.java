@@ -1,7 +1,6 @@
 package org.hollowmere.mail.facts;
 
 import java.util.List;
-import org.hollowmere.mail.box.Position;
 import org.jspecify.annotations.Nullable;
 
 /** A record about mail. Facts merge by union, in any order and any number of times, and outlive their mail. */

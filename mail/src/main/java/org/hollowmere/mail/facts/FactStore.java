@@ -3,8 +3,6 @@ package org.hollowmere.mail.facts;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.hollowmere.mail.box.Position;
-import org.hollowmere.mail.box.StorageFailure;
 
 /**
  * Where one run of a mailbox finds its letters and facts: three hosts, or one file, which counts as all three. Several threads may use

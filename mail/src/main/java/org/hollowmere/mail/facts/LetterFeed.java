@@ -1,7 +1,6 @@
 package org.hollowmere.mail.facts;
 
 import java.util.List;
-import org.hollowmere.mail.box.StorageFailure;
 
 /**
  * One way through a mailbox's letters, by address and in the drop: all that are stored, and then those that come. It judges nothing.

@@ -2,8 +2,6 @@ package org.hollowmere.mail.facts;
 
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.mail.box.Asker;
-import org.hollowmere.mail.box.Position;
 import org.hollowmere.mail.drop.Heading;
 import org.jspecify.annotations.Nullable;
 

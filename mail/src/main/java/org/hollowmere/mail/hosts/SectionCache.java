@@ -7,12 +7,12 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.hollowmere.mail.box.Position;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Page;
-import org.hollowmere.mail.box.StorageFailure;
 import org.hollowmere.mail.box.Turns;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /**

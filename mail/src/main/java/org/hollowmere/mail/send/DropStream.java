@@ -16,10 +16,10 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.mail.box.Position;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.Letter;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 

@@ -3,10 +3,10 @@ package org.hollowmere.mail.hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.mail.box.Position;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.View;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,7 @@
 package org.hollowmere.mail.box;
 
+import org.hollowmere.mail.facts.Position;
+
 import java.util.Arrays;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.fuzz.Input;

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.facts;
 
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
@@ -13,13 +13,13 @@ public record Asker(long run, long since) {
     /** Of a peer's stream, and of what an earlier release stored. */
     public static final Asker UNKNOWN = new Asker(0, 0);
 
-    static final int SIZE = 2 * Long.BYTES;
+    public static final int SIZE = 2 * Long.BYTES;
 
-    static Asker of(byte[] bytes, int at) {
+    public static Asker of(byte[] bytes, int at) {
         return new Asker(Bytes.i64(bytes, at), Bytes.i64(bytes, at + Long.BYTES));
     }
 
-    byte[] toBytes() {
+    public byte[] toBytes() {
         return new WireWriter().i64(run).i64(since).toBytes();
     }
 }

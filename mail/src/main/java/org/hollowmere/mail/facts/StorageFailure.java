@@ -1,9 +1,9 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.facts;
 
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.text.Problem;
 
-/** Why a mailbox's {@link Storage} has not done what it was asked, and what its owner can do. */
+/** Why a mailbox's storage has not done what it was asked, and what its owner can do. */
 public final class StorageFailure extends Exception {
     private static final long serialVersionUID = 1;
 
@@ -87,7 +87,7 @@ public final class StorageFailure extends Exception {
         return problem;
     }
 
-    boolean wroteNothing() {
+    public boolean wroteNothing() {
         return wroteNothing;
     }
 }

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.facts;
 
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -25,7 +25,7 @@ public record Position(long began, long writer, long count) implements Comparabl
         return new Position(seconds, writer, MOVED);
     }
 
-    /** Of a letter in the {@link Drop}, which has its time and its hash there. No writer's count is negative. */
+    /** Of a letter in the drop, which has its time and its hash there. No writer's count is negative. */
     public static Position inDrop(long seconds, long high, long low) {
         return new Position(seconds, high, low | Long.MIN_VALUE);
     }

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.facts;
 
 import java.util.HexFormat;
 import java.util.regex.Pattern;
@@ -13,7 +13,7 @@ public final class StreamLabels {
     private static final Pattern FORM = Pattern.compile(PREFIX + "[0-9a-f]{16}");
 
     /** The same for SQLite. */
-    static final String GLOB = PREFIX + "[0-9a-f]".repeat(16);
+    public static final String GLOB = PREFIX + "[0-9a-f]".repeat(16);
 
     private StreamLabels() {}
 
@@ -26,6 +26,11 @@ public final class StreamLabels {
     }
 
     /** Of one of the router's. */
+    public static long numberOf(String label) {
+        return HexFormat.fromHexDigitsToLong(label, PREFIX.length(), label.length());
+    }
+
+    /** Of a label that {@link #isRouters}. */
     public static long numberOf(String label) {
         return HexFormat.fromHexDigitsToLong(label, PREFIX.length(), label.length());
     }
