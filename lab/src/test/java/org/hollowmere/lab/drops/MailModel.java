@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.jspecify.annotations.Nullable;
 

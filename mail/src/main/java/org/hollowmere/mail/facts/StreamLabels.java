@@ -30,11 +30,6 @@ public final class StreamLabels {
         return HexFormat.fromHexDigitsToLong(label, PREFIX.length(), label.length());
     }
 
-    /** Of a label that {@link #isRouters}. */
-    public static long numberOf(String label) {
-        return HexFormat.fromHexDigitsToLong(label, PREFIX.length(), label.length());
-    }
-
     public static boolean isRouters(String label) {
         return FORM.matcher(label).matches();
     }

@@ -1,7 +1,5 @@
 package org.hollowmere.mail.box;
 
-import org.hollowmere.mail.facts.Position;
-
 import java.util.Arrays;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.fuzz.Input;
@@ -9,6 +7,7 @@ import org.hollowmere.fuzz.Target;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
 
 /** A mailbox's records, behind their encryption. Whatever parses must be written in a form that reads back the same. */
 public final class MailRecordTarget implements Target {
