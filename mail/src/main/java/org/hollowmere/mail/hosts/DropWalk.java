@@ -168,9 +168,13 @@ final class DropWalk implements Drop.Walk, DropWatch.Listener {
     }
 
     @Override
-    public void onPollDue() {
-        drop.doubtRegistration();
-        poll();
+    public void onPushedByOne(Position position) {
+        onPushed(position, null);
+    }
+
+    @Override
+    public boolean onTick() {
+        return false;
     }
 
     private void scanFrom(Position position) {

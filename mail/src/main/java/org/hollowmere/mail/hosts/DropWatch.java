@@ -3,6 +3,7 @@ package org.hollowmere.mail.hosts;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.mail.drop.DropKey;
@@ -16,20 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes on the letters that hosts push, each once a second host has it too. So what a reader is shown outlives any one disk. */
 final class DropWatch implements AutoCloseable {
-    /** For what no host has pushed, and for letters that wait for a host to come back. */
-    private static final Duration POLL_PERIOD = Duration.ofMinutes(5);
-
+    private static final Duration TICK = Duration.ofSeconds(5);
     private static final Duration SECOND_HOST_WITHIN = Duration.ofSeconds(2);
     private static final int MAX_HEARD_ONCE = 4096;
 
     /** It is called on the watch's own thread. */
     interface Listener {
-        /** The letter is null if only one host has named it, or if the second had no room to push it. */
+        /** The letter is null if the second host had no room to push it. */
         void onPushed(Position position, @Nullable Entry letter);
 
         void onMayHaveMissed();
 
-        void onPollDue();
+        void onPushedByOne(Position position);
+
+        /** Every few seconds. True if there is news for the reader. */
+        boolean onTick();
     }
 
     private record Heard(Address host, long at) {}
@@ -56,22 +58,24 @@ final class DropWatch implements AutoCloseable {
 
     private void run() {
         try {
-            for (long polledAt = Platform.current().nanoTime(); !isClosed; onNews.run()) {
-                watch.next(heardOnce.isEmpty() ? POLL_PERIOD.minus(Futures.since(polledAt)) : SECOND_HOST_WITHIN)
-                        .ifPresent(this::take);
-                while (heardOnce.size() > MAX_HEARD_ONCE
-                        || (!heardOnce.isEmpty()
-                                && Futures.hasPassed(
-                                        SECOND_HOST_WITHIN,
-                                        heardOnce.firstEntry().getValue().at)))
-                    listener.onPushed(heardOnce.pollFirstEntry().getKey(), null);
-                if (!Futures.hasPassed(POLL_PERIOD, polledAt)) continue;
-                polledAt = Platform.current().nanoTime();
-                listener.onPollDue();
+            while (!isClosed) {
+                Optional<Watch.News> news = watch.next(heardOnce.isEmpty() ? TICK : SECOND_HOST_WITHIN);
+                news.ifPresent(this::take);
+                boolean hasNews = news.isPresent();
+                for (; isOldestOverdue(); hasNews = true)
+                    listener.onPushedByOne(heardOnce.pollFirstEntry().getKey());
+                if (listener.onTick() || hasNews) onNews.run();
             }
         } catch (InterruptedIOException _) {
             // The process is ending.
         }
+    }
+
+    private boolean isOldestOverdue() {
+        return heardOnce.size() > MAX_HEARD_ONCE
+                || (!heardOnce.isEmpty()
+                        && Futures.hasPassed(
+                                SECOND_HOST_WITHIN, heardOnce.firstEntry().getValue().at));
     }
 
     private void take(Watch.News news) {

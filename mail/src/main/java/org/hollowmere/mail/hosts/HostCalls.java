@@ -14,10 +14,12 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.client.Index;
+import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
@@ -30,6 +32,7 @@ import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
@@ -162,8 +165,8 @@ final class HostCalls implements AutoCloseable {
     }
 
     /** The same, and the third host is given some time too. */
-    Slice peekAtAll(Tag box, Optional<RecordId> after) throws StorageFailure {
-        var request = new Request.Scan(NO_CREDENTIAL, box, after, SHORT_PAGE_BYTES, true);
+    Slice peekAtAll(Tag box, byte[] credential, Optional<RecordId> after) throws StorageFailure {
+        var request = new Request.Scan(credential, box, after, SHORT_PAGE_BYTES, true);
         Slice slice = call(wait -> longReads.scan(request, Patience.all(wait.limit())), patience.multipliedBy(4));
         confirm(slice.quorum());
         return slice;
@@ -217,6 +220,16 @@ final class HostCalls implements AutoCloseable {
         return scan(box, credential, after);
     }
 
+    /** A page of each host's log, confirmed as far as it goes. With {@code ofAll}, the third host is given some time too. */
+    Page read(Selection selection, byte[] credential, Cursor after, Predicate<Listed> wanted, boolean ofAll)
+            throws StorageFailure {
+        Page page = call(
+                wait -> longReads.read(selection, credential, after, wanted, ofAll ? Patience.all(wait.limit()) : wait),
+                patience.multipliedBy(4));
+        confirm(page.answered());
+        return page;
+    }
+
     /** The caller {@linkplain #confirm confirms} the receipts that it needs. */
     Receipts write(List<Entry> entries) throws StorageFailure {
         return write(entries, NO_CREDENTIAL, patience.multipliedBy(isShort(entries) ? 1 : 4));
@@ -266,9 +279,11 @@ final class HostCalls implements AutoCloseable {
     List<Entry> getFrom(Address host, List<RecordId> ids, byte[] credential) {
         var entries = new ArrayList<Entry>();
         var format = new MailFormat(token.group());
-        try (HostChannel channel = shortCalls.connect(host)) {
-            HostChannel.Answer answer = channel.send(new Request.Get(credential, ids))
-                    .await(network.timeouts().straggler());
+        try {
+            HostChannel.Answer answer = longReads
+                    .channel(host)
+                    .send(new Request.Get(credential, ids))
+                    .await(patience);
             for (byte[] record : answer.as(Response.Records.class).each()) entries.add(format.verify(record));
         } catch (IOException | Malformed _) {
             // It has shown no more.

@@ -1,21 +1,29 @@
 package org.hollowmere.mail.hosts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Background;
 import org.hollowmere.mail.box.Drop;
+import org.hollowmere.mail.box.MessageKey;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.DropSecrets;
+import org.hollowmere.mail.drop.Envelope;
 import org.hollowmere.mail.drop.Letter;
 import org.hollowmere.mail.drop.Pass;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.hosts.LetterFates.Fate;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
@@ -149,6 +157,55 @@ public final class HostedDrop implements Drop {
                         1000
                                 * DropKey.positionOf(oldest.getFirst().entry().id())
                                         .began());
+    }
+
+    DropKey key() {
+        return secrets.key();
+    }
+
+    /** It lets this run list the drop. */
+    byte[] credential() {
+        return credential;
+    }
+
+    Entry erasure(Position letter, boolean isAcknowledged) {
+        return secrets.erasure(letter, isAcknowledged);
+    }
+
+    /** Opens a letter, and keeps the pass that it brings. Empty if it is no letter to this drop's owner. */
+    Optional<StoredLetter> read(Entry entry) {
+        Letter.Opened opened;
+        try {
+            opened = secrets.open(Envelope.of(entry));
+        } catch (Malformed _) {
+            return Optional.empty();
+        }
+        Letter letter = opened.letter();
+        letter.replyTo()
+                .flatMap(it -> passes.learn(it, entry.kind() == DropFormat.PAID))
+                .ifPresent(pass -> {
+                    var _ = Background.start(() -> hosts.write(List.of(pass)));
+                });
+        Position position = DropKey.positionOf(entry.id());
+        long sentAt = 1000 * position.began();
+        var parts = new ArrayList<StoredLetter.Part>();
+        for (Message message : letter.messages()) {
+            Key key = message.key().length == 0
+                    ? null
+                    : Key.of(MessageKey.digest(opened.from(), message.key()), sentAt, true);
+            parts.add(new StoredLetter.Part(letter.first() + parts.size(), key, message.data()));
+        }
+        return Optional.of(new StoredLetter(
+                position,
+                secrets.nameOf(opened),
+                null,
+                Asker.UNKNOWN,
+                opened.from(),
+                sentAt,
+                letter.previous().orElse(Position.START),
+                letter.isPreviousStored(),
+                opened.heading(),
+                parts));
     }
 
     Entry acknowledgement(Position letter) {

@@ -260,7 +260,7 @@ public final class HostedStorage implements Move.Hosts, LogRecovery.Hosts, Elect
     public LogRecovery.Survey survey(Section section, Position after) throws StorageFailure {
         var isOfAll = new AtomicBoolean(true);
         Page page = fetch(section, after, from -> {
-            Slice slice = hosts.peekAtAll(sealer.box(section), from);
+            Slice slice = hosts.peekAtAll(sealer.box(section), HostCalls.NO_CREDENTIAL, from);
             if (slice.quorum().assurance() != Assurance.ALL) isOfAll.set(false);
             return slice;
         });

@@ -106,6 +106,10 @@ public final class MailFormat implements Format {
                             .toBytes());
         }
 
+        Entry unsealed(RecordType type, Name name) {
+            return sign(type, name, versionOf(type, name.position()), new byte[0]);
+        }
+
         Entry sign(RecordType type, Name name, long version, byte[] sealed) {
             byte[] signed = new WireWriter(HEADER_BYTES + sealed.length)
                     .u8(VERSION)
@@ -177,6 +181,11 @@ public final class MailFormat implements Format {
     /** Of a verified, sealed record. */
     static boolean hasPins(Entry entry) {
         return (entry.version() == 1 || entry.version() == 3) && isIn(Section.KEYS, entry);
+    }
+
+    /** Of a record that has been verified. */
+    static Section sectionOf(Entry entry) {
+        return Section.values()[entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1]];
     }
 
     private static boolean isIn(Section section, Entry entry) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.Postage;
@@ -160,15 +161,14 @@ public final class MailPolicy implements Policy {
         return DropFormat.isLetter(offered) && !DropPolicy.isOwners(offered, credential);
     }
 
-    /** Only a box whose tag the caller knows. Senders know a drop's, so that takes its owner's credential. */
+    /** Only boxes whose tags the caller knows. Senders know a drop's, so that takes its owner's credential. */
     @Override
     public Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving) {
-        if (selection.boxes().size() != 1) return Optional.empty();
-        Tag box = selection.boxes().getFirst();
-        return Optional.of(selection)
-                .filter(it -> DropKey.isOfAnyDrop(box)
-                        ? DropPolicy.mayList(caller, box, credential)
-                        : it.kinds().isEmpty());
+        boolean isAllowed = !selection.boxes().isEmpty()
+                && selection.boxes().size() <= Section.values().length
+                && selection.boxes().stream()
+                        .allMatch(box -> !DropKey.isOfAnyDrop(box) || DropPolicy.mayList(caller, box, credential));
+        return Optional.of(selection).filter(_ -> isAllowed);
     }
 
     private Admission forDrop(Entry entry, byte[] credential) {

@@ -42,6 +42,7 @@ final class Fetch {
     private final GroupClient group;
     private final Format format;
     private final Selection selection;
+    private final byte[] credential;
     private final Broadcast.Result<Response.Listing> listings;
     private final Timeouts timeouts;
 
@@ -58,11 +59,13 @@ final class Fetch {
             GroupClient group,
             Format format,
             Selection selection,
+            byte[] credential,
             Broadcast.Result<Response.Listing> listings,
             Predicate<Listed> wanted) {
         this.group = group;
         this.format = format;
         this.selection = selection;
+        this.credential = credential;
         this.listings = listings;
         timeouts = group.network().timeouts();
         listings.values().forEach((host, listing) -> {
@@ -130,7 +133,8 @@ final class Fetch {
         hands.forEach((host, lines) -> calls.put(
                 host,
                 group.channel(host)
-                        .send(new Request.Get(lines.stream().map(Listed::id).toList()))));
+                        .send(new Request.Get(
+                                credential, lines.stream().map(Listed::id).toList()))));
         CompletableFuture<?>[] all =
                 calls.values().stream().map(HostChannel.Call::done).toArray(CompletableFuture<?>[]::new);
         // If all are slow, the line is probably ours. If not, or if another host is idle, the rest get a moment longer.

@@ -183,7 +183,7 @@ public final class GroupClient implements AutoCloseable {
                         host -> new Request.ListLog(credential, selection, after.at(host)),
                         answer -> answer.as(Response.Listing.class))
                 .run(patience, Broadcast.Result::quorum);
-        return new Fetch(this, format, selection, listings, wanted).run(after);
+        return new Fetch(this, format, selection, credential, listings, wanted).run(after);
     }
 
     /**
@@ -272,7 +272,8 @@ public final class GroupClient implements AutoCloseable {
         return new Broadcast<>(this, _ -> request, answer -> answer.as(type)).run(patience, Broadcast.Result::quorum);
     }
 
-    synchronized HostChannel channel(Address host) {
+    /** The stream that its other requests to that host share. */
+    public synchronized HostChannel channel(Address host) {
         HostChannel channel = channels.computeIfAbsent(host, this::connect);
         if (closed) channel.close();
         return channel;

@@ -1,0 +1,221 @@
+package org.hollowmere.mail.hosts;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.box.Turns;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.FactStore;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.hosts.MailFormat.RecordType;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Selection;
+
+/** A mailbox's facts and its ballot at its hosts, for one run. It does what {@link FactStore} says of them. */
+final class HostedFacts {
+    static final long ACKS_BEHIND_SECONDS = Duration.ofDays(8).toSeconds();
+
+    private final HostedRecords records;
+    private final HostCalls hosts;
+    private final Runnable onMoveEnded;
+    private final Recent known = new Recent();
+    private final LogReader log;
+    private final long writer = Platform.current().random().nextLong();
+    private final AtomicLong count = new AtomicLong();
+    private final AtomicLong restoredAt = new AtomicLong();
+    private final Turns starting = new Turns();
+    private final Turns taking = new Turns();
+
+    /** The facts of each move that is not known to have ended. The hosts' quota bounds them. */
+    private final Map<Position, List<Fact>> hidden = new HashMap<>();
+
+    private final Set<Position> marks = ConcurrentHashMap.newKeySet();
+
+    /** The moves whose facts have all been given. */
+    private volatile Set<Position> endedMoves = Set.of();
+
+    private volatile boolean hasStarted;
+
+    HostedFacts(HostedRecords records, Runnable onMoveEnded) {
+        this.records = records;
+        this.onMoveEnded = onMoveEnded;
+        hosts = records.hosts;
+        var selection = Selection.of(
+                List.of(RecordType.SEALED.ordinal(), RecordType.FLOOR.ordinal()),
+                Stream.concat(FactFormat.SECTIONS.stream(), Stream.of(Section.MARKS))
+                        .map(records.sealer::box)
+                        .toList());
+        log = new LogReader(
+                hosts, selection.inlined(), HostCalls.NO_CREDENTIAL, it -> !known.has(it.id(), it.version()));
+    }
+
+    /** Whether readers must not be given the letter there yet. */
+    boolean hides(Position letter) {
+        return letter.isMoved() && !endedMoves.contains(letter.withNumber(0));
+    }
+
+    /** When a file that may have been a copy last moved here, or 0. */
+    long restoredAt() {
+        return restoredAt.get();
+    }
+
+    /** Returns the hosts that it has heard to the end. */
+    Quorum list(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
+        if (!hasStarted) {
+            try (var _ = starting.take()) {
+                if (!hasStarted) {
+                    Quorum heard = start(sink);
+                    hasStarted = true;
+                    if (!ofAll) return heard;
+                }
+            }
+        }
+        return read(ofAll, sink);
+    }
+
+    /** A host that lists before it has the ballot may yet take a lower one's picks, so its listing does not count. */
+    long prepare(long ballot, FactStore.Sink sink) throws StorageFailure {
+        List<Entry> record = List.of(ballotRecord(ballot));
+        for (boolean ofAll = false; ; ofAll = true) {
+            Receipts receipts = ofAll ? hosts.writeToAll(record) : hosts.write(record);
+            long highest = highestBallot(ballot, receipts, record);
+            Set<Address> promised = receipts.took(record).standings().keySet();
+            Quorum both = list(ofAll, sink)
+                    .without(host ->
+                            Optional.of(Refusal.of(Refusal.Reason.UNREACHABLE)).filter(_ -> !promised.contains(host)));
+            if (highest > ballot || both.assurance().isAtLeast(Assurance.CONFIRMED)) return highest;
+            if (ofAll) throw HostCalls.failure(both.whyNot().reason());
+        }
+    }
+
+    long write(List<Fact> facts) throws StorageFailure {
+        long now = hosts.networkTime() / 1000;
+        long ballot = 0;
+        var entries = new ArrayList<Entry>();
+        for (Fact fact : facts) {
+            if (fact instanceof Fact.Pick pick) ballot = Math.max(ballot, pick.ballot());
+            entries.add(seal(fact, now));
+        }
+        long highest = ballot;
+        if (ballot == 0) records.put(entries);
+        else
+            for (List<Entry> some : HostedRecords.batches(entries))
+                highest = Math.max(highest, writeUnder(ballot, some));
+        entries.forEach(it -> known.add(it.id(), it.version()));
+        return highest;
+    }
+
+    Entry seal(Fact fact, long seconds) {
+        return records.sealer.seal(
+                FactFormat.toItem(fact, () -> new Position(seconds, writer, count.incrementAndGet())));
+    }
+
+    private Quorum start(FactStore.Sink sink) throws StorageFailure {
+        Quorum heard = read(false, sink);
+        if (marks.contains(Marks.UPGRADED.position())) return heard;
+        for (Item old : records.list(Section.NOTES, MailFormat.BALLOT.position().withCount(0))
+                .items())
+            if (old.name().position().count() == 1)
+                records.write(List.of(new Item(Marks.RESTORED, old.version(), new byte[0])));
+        try {
+            records.write(List.of(new Item(Marks.UPGRADED, 0, new byte[0])));
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e; // The next start does it again.
+        }
+        return read(false, sink);
+    }
+
+    /** A move's facts were confirmed before its mark was written, so a listing that begins after the mark was met has them all. */
+    private Quorum read(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
+        while (true) {
+            Set<Position> moves = moves();
+            Quorum heard = log.read(ofAll, found -> take(found, sink)).orElseThrow();
+            if (!moves.equals(moves())) continue;
+            if (!endedMoves.containsAll(moves)) {
+                endedMoves = moves;
+                onMoveEnded.run();
+            }
+            return heard;
+        }
+    }
+
+    private Set<Position> moves() {
+        return marks.stream().filter(Position::isMoved).collect(Collectors.toSet());
+    }
+
+    private boolean take(List<Found> page, FactStore.Sink sink) throws StorageFailure {
+        try (var _ = taking.take()) {
+            for (Found found : page) {
+                Entry entry = found.entry();
+                if (known.has(entry.id(), entry.version())) continue;
+                if (entry.kind() == RecordType.SEALED.ordinal()) take(records.open(entry), sink);
+                else if (entry.floor().isPresent() && MailFormat.sectionOf(entry) == Section.ACKS)
+                    sink.take(new Fact.Floor(entry.version() + ACKS_BEHIND_SECONDS));
+                known.add(entry.id(), entry.version());
+            }
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
+        }
+        return true;
+    }
+
+    private void take(Item item, FactStore.Sink sink) throws StorageFailure, Malformed {
+        Position at = item.name().position();
+        if (item.name().section() == Section.MARKS) {
+            if (item.name().equals(Marks.RESTORED)) restoredAt.accumulateAndGet(item.version(), Math::max);
+            for (Fact fact : hidden.getOrDefault(at, List.of())) sink.take(fact);
+            hidden.remove(at);
+            marks.add(at);
+        } else if (at.isMoved() && !marks.contains(at.withNumber(0))) {
+            hidden.computeIfAbsent(at.withNumber(0), _ -> new ArrayList<>()).add(FactFormat.of(item));
+        } else {
+            sink.take(FactFormat.of(item));
+        }
+    }
+
+    private long writeUnder(long ballot, List<Entry> facts) throws StorageFailure {
+        var entries = new ArrayList<>(facts);
+        entries.add(ballotRecord(ballot));
+        return highestBallot(ballot, hosts.write(entries), entries);
+    }
+
+    private Entry ballotRecord(long ballot) {
+        return records.sealer.seal(new Item(MailFormat.BALLOT, ballot, new byte[0]));
+    }
+
+    /** The ballot is the last of the records. A host that claims a higher one must show it, or the third host is asked. */
+    private long highestBallot(long ballot, Receipts receipts, List<Entry> written) throws StorageFailure {
+        hosts.confirm(receipts.took(written));
+        if (withoutHigher(ballot, receipts, written).assurance().isAtLeast(Assurance.CONFIRMED)) return ballot;
+        long shown =
+                hosts.getHighest(written.getLast().id()).map(Entry::version).orElse(ballot);
+        if (shown > ballot) return shown;
+        hosts.confirm(withoutHigher(ballot, hosts.writeToAll(written), written));
+        return ballot;
+    }
+
+    private static Quorum withoutHigher(long ballot, Receipts receipts, List<Entry> written) {
+        return new Receipts(receipts.took(written), receipts.holdings())
+                .where(written.size() - 1, it -> it.version() == ballot);
+    }
+}

@@ -1,0 +1,387 @@
+package org.hollowmere.mail.hosts;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.hollowmere.mail.box.Background;
+import org.hollowmere.mail.box.Parcel;
+import org.hollowmere.mail.drop.DropFormat;
+import org.hollowmere.mail.drop.DropKey;
+import org.hollowmere.mail.facts.LetterFeed;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.mail.hosts.MailFormat.RecordType;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.client.Slice;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Signal;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Selection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The letters at a mailbox's hosts, for one reader. It scans the parcels and the drop side by side, at two hosts. After that, new
+ * parcels come from this run's memory and new letters from the hosts' watches. It finds all others in the hosts' logs: in two when it is
+ * polled, and in all three when it <i>audits</i>, which nothing waits for.
+ */
+final class HostedFeed implements LetterFeed, DropWatch.Listener {
+    private static final int PAGE_BYTES = 1 << 20;
+
+    /** Of the letters that wait for a reader who lags. It must then scan for them. */
+    private static final int MAX_FRESH_BYTES = 2 << 20;
+
+    /** For so long another router's write may still be on its way. */
+    private static final Duration UNSETTLED = Duration.ofSeconds(70);
+
+    private static final Duration AUDIT_WHILE_UNSETTLED = Duration.ofSeconds(5);
+    private static final Duration AUDIT_WHILE_UNHEARD = Duration.ofSeconds(30);
+    private static final Duration AUDIT_PERIOD = Duration.ofMinutes(5);
+
+    /** Calls to the hosts, which begin only when the reader wants more. */
+    private abstract class Step {
+        boolean isDue;
+        boolean isRunning;
+
+        /** True if it must be run again. */
+        abstract boolean run() throws StorageFailure;
+
+        boolean isPending() {
+            return isDue || isRunning;
+        }
+
+        void startIfDue() {
+            if (!isDue || isRunning) return;
+            isDue = false;
+            isRunning = true;
+            var _ = Background.start(this::run).whenComplete((isDueAgain, thrown) -> onEnded(this, isDueAgain, thrown));
+        }
+    }
+
+    private final class Scan extends Step {
+        final boolean ofDrop;
+
+        /** New letters, in the order in which they came. They follow what it scans. */
+        final List<Fresh> fresh = new ArrayList<>();
+
+        int freshBytes;
+
+        @Nullable
+        RecordId after;
+
+        Scan(boolean ofDrop) {
+            this.ofDrop = ofDrop;
+            goBackTo(Position.START);
+        }
+
+        void goBackTo(Position from) {
+            goOnAfter(letters.id(from.withCount(from.count() == 0 ? 0 : from.count() - 1), ofDrop));
+        }
+
+        void goOnAfter(RecordId id) {
+            if (after == null || RecordId.ORDER.compare(id, after) < 0) after = id;
+            isDue = true;
+        }
+
+        void add(Fresh letter) {
+            fresh.add(letter);
+            freshBytes += letter.bytes;
+            if (freshBytes <= MAX_FRESH_BYTES) return;
+            for (Fresh it : takeFresh()) {
+                if (!ofDrop) met.remove(letters.id(it.position));
+                goBackTo(it.position);
+            }
+        }
+
+        List<Fresh> takeFresh() {
+            List<Fresh> all = List.copyOf(fresh);
+            fresh.clear();
+            freshBytes = 0;
+            return all;
+        }
+
+        @Override
+        boolean run() throws StorageFailure {
+            Optional<RecordId> next;
+            synchronized (HostedFeed.this) {
+                next = Optional.ofNullable(after);
+                after = null;
+                isDue = false;
+            }
+            try {
+                Slice slice = ofDrop
+                        ? letters.hosts.scanAtOnce(letters.box(true), letters.drop.credential(), next)
+                        : letters.hosts.scan(letters.box(false), next);
+                take(slice.found());
+                next = slice.next();
+            } finally {
+                synchronized (HostedFeed.this) {
+                    next.ifPresent(this::goOnAfter);
+                }
+            }
+            return false;
+        }
+    }
+
+    private final class LogRead extends Step {
+        final boolean ofAll;
+
+        LogRead(boolean ofAll) {
+            this.ofAll = ofAll;
+        }
+
+        @Override
+        boolean run() throws StorageFailure {
+            Optional<Quorum> heard = log.read(ofAll, found -> take(found) == 0);
+            if (ofAll)
+                hasHeardAll =
+                        heard.filter(it -> it.assurance() == Assurance.ALL).isPresent();
+            letters.drop.openAgainIfInDoubt();
+            return heard.isEmpty();
+        }
+    }
+
+    /** A parcel that this run has stored, or a letter that two hosts have pushed. */
+    private record Fresh(
+            Position position,
+            int bytes,
+            @Nullable Parcel parcel,
+            @Nullable Entry pushed) {}
+
+    private final HostedLetters letters;
+    private final Predicate<Position> isHidden;
+    private final Consumer<HostedFeed> onClosed;
+
+    /** The letters that have been given, and this run's parcels, which come from memory or not at all. */
+    private final Recent met = new Recent();
+
+    private final LogReader log;
+    private final Scan parcels;
+    private final Scan inDrop;
+    private final Step poll = new LogRead(false);
+    private final Step audit = new LogRead(true);
+    private final Deque<StoredLetter> ready = new ArrayDeque<>();
+    private final Signal changed = new Signal();
+    private @Nullable StorageFailure failure;
+    private @Nullable DropWatch watch;
+    private long polledAt = Platform.current().nanoTime();
+    private long auditedAt = polledAt;
+    private long doubtedAt = polledAt;
+    private boolean isClosed;
+    private volatile Runnable onNews = () -> {};
+    private volatile boolean hasHeardAll;
+
+    HostedFeed(HostedLetters letters, Predicate<Position> isHidden, Consumer<HostedFeed> onClosed) {
+        this.letters = letters;
+        this.isHidden = isHidden;
+        this.onClosed = onClosed;
+        parcels = new Scan(false);
+        inDrop = new Scan(true);
+        var selection = Selection.of(
+                List.of(RecordType.SEALED.ordinal(), DropFormat.PAID, DropFormat.FREE),
+                List.of(letters.box(false), letters.box(true)));
+        log = new LogReader(letters.hosts, selection, letters.drop.credential(), it -> isWanted(it.id(), it.version()));
+    }
+
+    @Override
+    public List<StoredLetter> next() throws StorageFailure {
+        while (true) {
+            takeFresh();
+            synchronized (this) {
+                if (!ready.isEmpty() || isClosed) return page();
+                StorageFailure why = failure;
+                failure = null;
+                if (why != null) throw why;
+                parcels.startIfDue();
+                inDrop.startIfDue();
+                if (!parcels.isPending() && !inDrop.isPending()) {
+                    if (!parcels.fresh.isEmpty() || !inDrop.fresh.isEmpty()) continue;
+                    poll.startIfDue();
+                    if (!poll.isPending()) audit.startIfDue();
+                    // Without a watch, nothing would tell the reader of what an audit finds.
+                    if (!poll.isPending() && (watch != null || !audit.isPending())) return List.of();
+                }
+            }
+            try {
+                Futures.await(changed, AUDIT_PERIOD);
+            } catch (InterruptedIOException _) {
+                throw StorageFailure.offline();
+            }
+        }
+    }
+
+    @Override
+    public synchronized void poll() {
+        poll.isDue = true;
+        audit.isDue |= watch == null;
+        polledAt = Platform.current().nanoTime();
+        letters.drop.doubtRegistration();
+        changed.raise();
+    }
+
+    @Override
+    public synchronized void follow(Runnable onNews) {
+        if (isClosed || watch != null) return;
+        this.onNews = onNews;
+        Selection ofDrop = Selection.of(List.of(DropFormat.PAID, DropFormat.FREE), List.of(letters.box(true)));
+        watch = new DropWatch(letters.hosts.watch(ofDrop, letters.drop.credential()), this, onNews);
+        changed.raise();
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        if (watch != null) watch.close();
+        ready.clear();
+        changed.raise();
+        onClosed.accept(this);
+    }
+
+    /** This run has begun to write it. */
+    void onWriting(Position parcel) {
+        met.add(letters.id(parcel), MailFormat.KEPT);
+    }
+
+    void onConfirmed(Parcel parcel) {
+        synchronized (this) {
+            parcels.add(new Fresh(parcel.position(), parcel.size(), parcel, null));
+        }
+        changed.raise();
+        onNews.run();
+    }
+
+    void onMoveEnded() {
+        synchronized (this) {
+            parcels.goBackTo(Position.START);
+        }
+        changed.raise();
+        onNews.run();
+    }
+
+    @Override
+    public synchronized void onPushed(Position position, @Nullable Entry letter) {
+        if (met.has(letters.id(position, true), 0)) return;
+        if (letter == null) inDrop.goBackTo(position);
+        else inDrop.add(new Fresh(position, letter.bytes().length, null, letter));
+        changed.raise();
+    }
+
+    @Override
+    public synchronized void onMayHaveMissed() {
+        poll.isDue = true;
+        changed.raise();
+    }
+
+    @Override
+    public synchronized void onPushedByOne(Position position) {
+        audit.isDue |= !met.has(letters.id(position, true), 0);
+    }
+
+    @Override
+    public synchronized boolean onTick() {
+        Duration period = !Futures.hasPassed(UNSETTLED, polledAt)
+                ? AUDIT_WHILE_UNSETTLED
+                : hasHeardAll ? AUDIT_PERIOD : AUDIT_WHILE_UNHEARD;
+        if (audit.isPending() || !Futures.hasPassed(period, auditedAt)) return false;
+        if (Futures.hasPassed(AUDIT_PERIOD, doubtedAt)) {
+            doubtedAt = Platform.current().nanoTime();
+            letters.drop.doubtRegistration();
+        }
+        audit.isDue = true;
+        return true;
+    }
+
+    private void onEnded(Step step, @Nullable Boolean isDueAgain, @Nullable Throwable thrown) {
+        synchronized (this) {
+            step.isRunning = false;
+            if (step == audit) auditedAt = Platform.current().nanoTime();
+            if (thrown == null) step.isDue |= Objects.requireNonNull(isDueAgain);
+            else if (step == audit) hasHeardAll = false;
+            else step.isDue = true;
+            if (thrown != null
+                    && (step != audit
+                            || (thrown instanceof StorageFailure it && it.kind() == StorageFailure.Kind.DAMAGED)))
+                failure = thrown instanceof StorageFailure why ? why : StorageFailure.offline();
+        }
+        changed.raise();
+        if (step == audit) onNews.run();
+    }
+
+    private void takeFresh() throws StorageFailure {
+        var pushed = new ArrayList<Found>();
+        synchronized (this) {
+            for (Scan scan : List.of(parcels, inDrop)) {
+                if (scan.isPending() || !ready.isEmpty()) continue;
+                for (Fresh it : scan.takeFresh()) {
+                    if (it.parcel != null) ready.add(it.parcel.toLetter(true));
+                    if (it.pushed != null) pushed.add(new Found(it.pushed, 2));
+                }
+            }
+        }
+        try {
+            take(pushed);
+        } catch (StorageFailure e) {
+            onMayHaveMissed();
+            throw e;
+        }
+    }
+
+    private boolean isWanted(RecordId id, long version) {
+        return HostedLetters.isLetter(version) && !met.has(id, 0) && !isHidden.test(DropKey.positionOf(id));
+    }
+
+    /** Returns how many letters it has made ready. */
+    private int take(List<Found> page) throws StorageFailure {
+        if (page.isEmpty()) return 0;
+        long now = letters.hosts.networkTime();
+        List<Found> wanted = page.stream()
+                .filter(it -> isWanted(it.entry().id(), it.entry().version())
+                        && !HostedLetters.hasExpired(HostedLetters.positionOf(it.entry()), now))
+                .sorted(Comparator.comparing(it -> HostedLetters.positionOf(it.entry())))
+                .toList();
+        Set<Position> gone = letters.writeBack(wanted.stream()
+                        .filter(it -> it.holders() < 2)
+                        .map(Found::entry)
+                        .toList())
+                .keySet();
+        var opened = new ArrayList<StoredLetter>();
+        var junk = new ArrayList<Position>();
+        for (Found found : wanted) {
+            Position at = HostedLetters.positionOf(found.entry());
+            if (!gone.contains(at)) letters.open(found.entry()).ifPresentOrElse(opened::add, () -> junk.add(at));
+        }
+        if (!junk.isEmpty()) {
+            var _ = Background.start(() -> {
+                letters.erase(junk, false);
+                return true;
+            });
+        }
+        synchronized (this) {
+            opened.removeIf(it -> !met.add(letters.id(it.position()), MailFormat.KEPT));
+            ready.addAll(opened);
+        }
+        return opened.size();
+    }
+
+    private List<StoredLetter> page() {
+        var page = new ArrayList<StoredLetter>();
+        for (int bytes = 0; bytes < PAGE_BYTES && !ready.isEmpty(); ) {
+            page.add(ready.remove());
+            for (StoredLetter.Part part : page.getLast().messages()) bytes += part.data().length;
+        }
+        return page;
+    }
+}

@@ -1,0 +1,101 @@
+package org.hollowmere.mail.hosts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.mail.box.Records;
+import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.hosts.MailFormat.RecordType;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Slice;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+
+/** A mailbox's records, sealed, on a group of hosts. Nothing counts until two hosts that serve have said so. Any thread may use it. */
+public final class HostedRecords implements Records {
+    final HostCalls hosts;
+    final MailFormat.Sealer sealer;
+
+    HostedRecords(HostCalls hosts, MailFormat.Sealer sealer) {
+        this.hosts = hosts;
+        this.sealer = sealer;
+    }
+
+    /** It has whatever any host that answers has shown. */
+    @Override
+    public Storage.Page list(Section section, Position after) throws StorageFailure {
+        var items = new ArrayList<Item>();
+        Optional<RecordId> from = Optional.of(sealer.id(new Name(section, after)));
+        while (items.isEmpty() && from.isPresent()) {
+            Slice slice = hosts.scan(sealer.box(section), from);
+            for (Found found : slice.found()) items.add(open(found.entry()));
+            from = slice.next();
+        }
+        return new Storage.Page(items, from.isPresent());
+    }
+
+    @Override
+    public void write(List<Item> items) throws StorageFailure {
+        put(items.stream().map(sealer::seal).toList());
+    }
+
+    @Override
+    public void erase(List<Name> names) throws StorageFailure {
+        put(names.stream().map(it -> sealer.unsealed(RecordType.TOMBSTONE, it)).toList());
+    }
+
+    /** Erases the records of these sections that began before that second, and then their tombstones. */
+    public void raiseFloors(List<Section> sections, long began) throws StorageFailure {
+        for (RecordType type : List.of(RecordType.FLOOR, RecordType.FLOOR_OF_TOMBSTONES))
+            put(sections.stream().map(it -> floor(type, it, began)).toList());
+    }
+
+    Entry floor(RecordType type, Section section, long began) {
+        return sealer.unsealed(type, new Name(section, new Position(Math.max(0, began), 0, 0)));
+    }
+
+    /** Every parcel that began before this second is erased. */
+    long floorOfParcels() throws StorageFailure {
+        RecordId end = sealer.id(new Name(Section.PARCELS, MailFormat.BALLOT.position()));
+        return hosts.peek(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.of(end))
+                .floor()
+                .map(found -> found.entry().version())
+                .orElse(0L);
+    }
+
+    void put(List<Entry> entries) throws StorageFailure {
+        for (List<Entry> some : batches(entries))
+            hosts.confirm(hosts.write(some).took(some));
+    }
+
+    Item open(Entry entry) throws StorageFailure {
+        try {
+            return sealer.open(MailFormat.sectionOf(entry), entry);
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
+        }
+    }
+
+    /** Each fits a request, with room for a ballot. */
+    static List<List<Entry>> batches(List<Entry> entries) {
+        var batches = new ArrayList<List<Entry>>();
+        int bytes = 0;
+        for (Entry entry : entries) {
+            bytes += entry.bytes().length;
+            if (batches.isEmpty()
+                    || bytes > Storage.MAX_BYTES
+                    || batches.getLast().size() == Entry.MAX_BATCH - 1) {
+                batches.add(new ArrayList<>());
+                bytes = entry.bytes().length;
+            }
+            batches.getLast().add(entry);
+        }
+        return batches;
+    }
+}

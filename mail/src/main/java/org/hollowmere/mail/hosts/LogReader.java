@@ -1,0 +1,73 @@
+package org.hollowmere.mail.hosts;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Page;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.Selection;
+
+/** One reader's place in each host's log, for some boxes. Several threads may read at once, and each then meets the same records. */
+final class LogReader {
+    /** After this, a host that keeps naming records which it does not give is no longer waited for. */
+    private static final Duration THIRD_HOST_WITHIN = Duration.ofSeconds(10);
+
+    private static final Duration TWO_HOSTS_WITHIN = Duration.ofSeconds(60);
+
+    @FunctionalInterface
+    interface Sink {
+        /** False to end the read here. */
+        boolean take(List<Found> found) throws StorageFailure;
+    }
+
+    private final HostCalls hosts;
+    private final Selection selection;
+    private final byte[] credential;
+    private final Predicate<Listed> wanted;
+    private final Map<Address, Place> places = new ConcurrentHashMap<>();
+
+    /** @param selection if it is inline, only the first page is, which saves a short log a round trip */
+    LogReader(HostCalls hosts, Selection selection, byte[] credential, Predicate<Listed> wanted) {
+        this.hosts = hosts;
+        this.selection = selection;
+        this.credential = credential;
+        this.wanted = wanted;
+    }
+
+    /** Reads until two hosts' logs have ended, or all three. Returns the hosts whose logs have, or empty if the sink ended it. */
+    Optional<Quorum> read(boolean ofAll, Sink sink) throws StorageFailure {
+        long foundAt = Platform.current().nanoTime();
+        for (boolean waitsForAll = ofAll; ; ) {
+            var asked = new Selection(selection.kinds(), selection.boxes(), selection.inline() && places.isEmpty());
+            Page page = hosts.read(asked, credential, new Cursor(Map.copyOf(places)), wanted, waitsForAll);
+            boolean goesOn = sink.take(page.found());
+            page.next().places().forEach((host, place) -> places.merge(host, place, LogReader::further));
+            if (!goesOn) return Optional.empty();
+            if (!page.found().isEmpty()) foundAt = Platform.current().nanoTime();
+            boolean hasTwo = page.complete().assurance().isAtLeast(Assurance.CONFIRMED);
+            boolean isStuck = !page.more() || Futures.hasPassed(hasTwo ? THIRD_HOST_WITHIN : TWO_HOSTS_WITHIN, foundAt);
+            if ((hasTwo && !ofAll) || (isStuck && waitsForAll)) {
+                hosts.confirm(page.complete());
+                return Optional.of(page.complete());
+            }
+            // One of the two that answer first may be holding it up.
+            waitsForAll = ofAll || page.found().isEmpty();
+        }
+    }
+
+    private static Place further(Place known, Place next) {
+        return known.log() == next.log() && known.position() > next.position() ? known : next;
+    }
+}

@@ -1,0 +1,25 @@
+package org.hollowmere.mail.hosts;
+
+import java.time.Duration;
+import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Position;
+
+/** The records of a mailbox that no floor erases. Readers list them with the facts. */
+final class Marks {
+    /** Its version is when a file that may have been a copy last moved here. */
+    static final Name RESTORED = new Name(Section.MARKS, Position.START.withCount(1));
+
+    /** What earlier releases stored has been written as facts. */
+    static final Name UPGRADED = new Name(Section.MARKS, Position.START.withCount(2));
+
+    /** Hosts refuse a move's mark after this, since floors, which stay two days behind, may then pass its letters. */
+    static final long MOVE_ENDS_WITHIN_MILLIS = Duration.ofDays(1).toMillis();
+
+    private Marks() {}
+
+    /** That which ends the move that has brought a record. */
+    static Name endOfMove(Position record) {
+        return new Name(Section.MARKS, record.withNumber(0));
+    }
+}
