@@ -3,6 +3,7 @@ package org.hollowmere.mail.facts;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /**
  * Where one run of a mailbox finds its letters and facts: three hosts, or one file, which counts as all three. Several threads may use
@@ -63,6 +64,9 @@ public interface FactStore {
 
     /** Frees the room of acknowledged letters, for good. Only the {@code Sweeper} calls it. */
     void erase(List<Position> letters) throws StorageFailure;
+
+    /** Takes those messages out of letters that stay, by their {@code seq}s. Hosts erase only whole letters. */
+    default void eraseText(Map<Position, LongPredicate> messages) throws StorageFailure {}
 
     /** Frees the room of letters in the drop whose senders were told that they had failed. */
     void discard(List<Position> letters) throws StorageFailure;

@@ -1,0 +1,183 @@
+package org.hollowmere.mail.facts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run's {@link Facts}, and the store that it learns them from and writes them to. Several threads may use it. It holds its lock
+ * while it thinks, and never while it waits for the store.
+ */
+public final class Ledger {
+    /** The low bits of a ballot are random, so that two routers hardly ever have the same. */
+    private static final int BALLOT_STEP = 1 << 15;
+
+    private static final int MAX_PICKS_PER_BALLOT = 1 << 23;
+
+    private final FactStore store;
+    private final Facts facts;
+    private final boolean isOneCopy;
+    private final RandomGenerator random;
+    private final Consumer<List<Key>> onDone;
+    private volatile boolean hasListed;
+
+    /** 0 unless two hosts have promised it to this run, and none has told of a higher one since. */
+    private long ballot;
+
+    private long highestBallot;
+    private long picks;
+
+    /**
+     * @param isOneCopy whether the store is a file, which has no other reader. Its order then stands for picks and skips.
+     * @param onDone is told of the keys that it learns to be done, each once
+     */
+    public Ledger(FactStore store, Rows rows, boolean isOneCopy, RandomGenerator random, Consumer<List<Key>> onDone) {
+        this.store = store;
+        this.isOneCopy = isOneCopy;
+        this.random = random;
+        this.onDone = onDone;
+        facts = new Facts(rows);
+    }
+
+    /** Learns what two hosts have now. Returns whether the third has been heard too, for which it waits a little if asked. */
+    public boolean list(boolean ofAll) throws StorageFailure {
+        long beganAt = think(Facts::beginListing);
+        boolean isOfAll = store.list(ofAll, fact -> learn(List.of(fact), isOneCopy));
+        change(it -> it.onListed(beganAt, isOfAll));
+        hasListed = true;
+        return isOfAll;
+    }
+
+    public boolean hasListed() {
+        return hasListed;
+    }
+
+    /** Notes a stored letter. A file's must come in their order, after its facts. Returns the facts that follow from that order. */
+    public List<Fact> meet(StoredLetter letter) {
+        return think(it -> {
+            if (!it.inventory().add(letter)) return List.of();
+            Object label = letter.label();
+            if (label != null) it.learn(labelOf(letter, label.toString(), letter.sentAt(), List.of()), false);
+            boolean mayBeSpent = letter.first() <= it.inventory().highestAck(letter.stream());
+            for (StoredLetter.Part part : letter.messages())
+                mayBeSpent = mayBeSpent || (part.key() != null && it.doneAs(part.key(), false) != null);
+            if (mayBeSpent) it.inventory().markDue(new MessageName(letter.stream(), letter.first()));
+            return isOneCopy ? it.inOrder(letter) : List.of();
+        });
+    }
+
+    /** The fact that must be stored with a new parcel of a stream that a reader has opened. */
+    public Fact.Label labelFor(StoredLetter letter, String label) {
+        long number = LabelUses.numberOf(label);
+        var after = new ArrayList<MessageName>();
+        change(it -> {
+            for (long other : it.labels().usersOf(number)) {
+                Fact.Ack.Entry ack = other == letter.stream() ? null : it.unprovenAck(other, 0);
+                if (ack != null) after.add(new MessageName(other, ack.seq()));
+            }
+        });
+        return labelOf(letter, label, letter.sentAt(), after);
+    }
+
+    /** These are on two hosts. */
+    public void onWritten(List<? extends Fact> written) {
+        learn(written, true);
+    }
+
+    /** Whether a message with that key has been acknowledged for good. */
+    public boolean isDone(Key key) {
+        return think(it -> it.doneAs(key, false) != null);
+    }
+
+    /** The letter by address that has the original of that message, if it has met one. One in the drop may expire unread. */
+    public @Nullable Position originalOf(Key key) {
+        return think(it -> {
+            for (Inventory.Held held : it.inventory().copiesOf(key)) {
+                boolean isOriginal = it.doneAs(held.key(), false) == null
+                        && it.inventory().copiesOf(held.key()).getFirst().equals(held);
+                if (isOriginal && !held.letter().isInDrop()) return held.letter();
+            }
+            return null;
+        });
+    }
+
+    /** Those that readers have chosen, and that unacknowledged mail has. */
+    public List<String> readersLabels(int limit) {
+        return think(it -> it.labels().unread(last -> it.standingOf(last, 0) != Standing.UNREAD, limit));
+    }
+
+    static Fact.Label labelOf(StoredLetter letter, String label, long time, List<MessageName> after) {
+        return new Fact.Label(
+                letter.position(), label, letter.stream(), letter.last(), LabelUses.periodOf(time), after);
+    }
+
+    FactStore store() {
+        return store;
+    }
+
+    boolean isOneCopy() {
+        return isOneCopy;
+    }
+
+    synchronized <T extends @Nullable Object> T think(Function<Facts, T> thought) {
+        return thought.apply(facts);
+    }
+
+    synchronized void change(Consumer<Facts> change) {
+        change.accept(facts);
+    }
+
+    /** Anything but picks. */
+    void write(List<? extends Fact> some) throws StorageFailure {
+        if (some.isEmpty()) return;
+        var _ = store.write(List.copyOf(some));
+        learn(some, true);
+    }
+
+    /**
+     * Tries to have these picks chosen, by Paxos, and writes the other facts with them. False if they must be planned anew, since it
+     * has had to take a ballot first, or has been outbid. For one thread at a time.
+     */
+    boolean choose(List<Fact.Pick> proposed, List<Fact.Label> others) throws StorageFailure {
+        if (proposed.isEmpty()) {
+            write(others);
+            return true;
+        }
+        if (ballot == 0 || picks > MAX_PICKS_PER_BALLOT) {
+            prepare();
+            return false;
+        }
+        var all = new ArrayList<Fact>(others);
+        for (Fact.Pick pick : proposed)
+            all.add(new Fact.Pick(pick.letter(), pick.stream(), ballot, ++picks, pick.copies()));
+        highestBallot = Math.max(highestBallot, store.write(all));
+        if (Math.max(highestBallot, think(Facts::highestBallot)) > ballot) ballot = 0;
+        else learn(all, true);
+        return ballot != 0;
+    }
+
+    private void prepare() throws StorageFailure {
+        ballot = 0;
+        long known = Math.max(highestBallot, think(Facts::highestBallot));
+        long wanted = (known / BALLOT_STEP + 1) * BALLOT_STEP + random.nextInt(BALLOT_STEP);
+        highestBallot = wanted; // It may be written even if this fails.
+        long beganAt = think(Facts::beginListing);
+        highestBallot = Math.max(wanted, store.prepare(wanted, fact -> learn(List.of(fact), false)));
+        change(it -> it.onListed(beganAt, false));
+        if (highestBallot == wanted) ballot = wanted;
+        picks = 0;
+    }
+
+    private synchronized void learn(List<? extends Fact> some, boolean isWritten) {
+        for (Fact fact : some) {
+            if (fact instanceof Fact.Done(List<Key> keys))
+                onDone.accept(keys.stream()
+                        .filter(it -> facts.doneAs(it, false) == null)
+                        .toList());
+            facts.learn(fact, isWritten);
+        }
+    }
+}

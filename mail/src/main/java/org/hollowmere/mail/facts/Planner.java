@@ -1,0 +1,331 @@
+package org.hollowmere.mail.facts;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.mail.facts.FactStore.Finding.Missing;
+import org.hollowmere.mail.facts.Progress.Place;
+import org.hollowmere.store.wire.Suite;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a connection is shown of some letters, and what must be recorded first. It does no I/O, and changes neither the facts nor
+ * the connection's progress. Only a reader's label, once it has been given to a stream, stays with that.
+ *
+ * <p>Nothing is lost because whoever goes past a keyed message has shown it, knows it to be acknowledged, or has first put a skip on two
+ * hosts. The picks only keep names steady.
+ */
+final class Planner {
+    /** A sender has given a letter up this long after its time, so a later one shows that it had its receipt. */
+    private static final long SETTLED_SECONDS = 90;
+
+    /** What becomes of a letter. */
+    sealed interface Step {
+        StoredLetter letter();
+
+        /**
+         * @param pick it must be chosen first
+         * @param label it must be written first
+         * @param skip it must be written after the picks are chosen, and before anything behind it is shown
+         */
+        record Take(
+                StoredLetter letter,
+                Fact.@Nullable Pick pick,
+                Fact.@Nullable Label label,
+                Fact.@Nullable Skip skip,
+                List<Showing> showings,
+                Place place)
+                implements Step {}
+
+        record Wait(StoredLetter letter, Obstacle obstacle) implements Step {}
+
+        /** It follows one that was never stored, so its sender was told that it had failed. */
+        record Discard(StoredLetter letter) implements Step {}
+
+        /** The connection is past it. */
+        record Ignore(StoredLetter letter) implements Step {}
+    }
+
+    sealed interface Obstacle {
+        /** An earlier letter of its stream waits. */
+        record Queue() implements Obstacle {}
+
+        record Predecessor() implements Obstacle {}
+
+        /** Another copy of one of its messages is picked, and has not been shown. */
+        record OtherCopy(Facts.Copy pick) implements Obstacle {}
+
+        /** An ack bears on it, and the facts have not been listed since that was met. */
+        record Listing() implements Obstacle {}
+
+        /** An ack under a reader's label hides what is before it, and an ack of this would make that final. */
+        record ThirdHost() implements Obstacle {}
+    }
+
+    /**
+     * The connection.
+     *
+     * @param isNew whether a letter was sent after it began
+     */
+    record Reader(Asker asker, Labels labels, Progress progress, Predicate<StoredLetter> isNew) {}
+
+    private final Facts facts;
+    private final Reader reader;
+    private final Progress progress;
+    private final long now;
+
+    // What the steps so far will have done.
+    private final Map<Long, Place> places = new HashMap<>();
+    private final Map<Long, List<Key>> keys = new HashMap<>();
+    private final Set<Position> settled = new HashSet<>();
+    private final Set<Position> discarded = new HashSet<>();
+    private final Map<Long, Position> blocked = new HashMap<>();
+
+    private Planner(Facts facts, Reader reader, long now) {
+        this.facts = facts;
+        this.reader = reader;
+        this.now = now;
+        progress = reader.progress;
+    }
+
+    /** A step for each letter. */
+    static List<Step> plan(Facts facts, Reader reader, List<StoredLetter> letters, long now) {
+        var planner = new Planner(facts, reader, now);
+        var steps = new ArrayList<Step>();
+        for (StoredLetter letter : letters) {
+            Step step = planner.stepFor(letter);
+            if (step instanceof Step.Wait) planner.blocked.putIfAbsent(letter.stream(), letter.position());
+            else planner.settled.add(letter.position());
+            if (step instanceof Step.Discard) planner.discarded.add(letter.position());
+            steps.add(step);
+        }
+        return steps;
+    }
+
+    private Step stepFor(StoredLetter letter) {
+        Place place = places.computeIfAbsent(letter.stream(), progress::placeIn);
+        if (letter.position().compareTo(place.letter()) <= 0
+                || facts.inventory().isErased(letter.position())) return new Step.Ignore(letter);
+        if (isBehindAnother(letter)) return new Step.Wait(letter, new Obstacle.Queue());
+        if (followsOn(letter, place)) return take(letter, place, null);
+
+        Missing why =
+                discarded.contains(letter.previous()) ? Missing.NEVER_STORED : progress.whyAbsent(letter.previous());
+        if (why == Missing.NEVER_STORED && !letter.isPreviousStored()) return new Step.Discard(letter);
+        if (why == null || why == Missing.UNHEARD || (why == Missing.LOST && !hadReceipt(letter)))
+            return new Step.Wait(letter, new Obstacle.Predecessor());
+        if (why == Missing.ERASED) return take(letter, place, null);
+        long from = facts.ackedUpTo(letter.stream(), place.seq(), 0) + 1;
+        return take(letter, place, from < letter.first() ? new Fact.Skip.Range(from, letter.first() - 1) : null);
+    }
+
+    private boolean isBehindAnother(StoredLetter letter) {
+        Position first = blocked.get(letter.stream());
+        if (first != null && first.compareTo(letter.position()) < 0) return true;
+        for (Progress.Waiting other : progress.waiting().with(letter.stream()))
+            if (!settled.contains(other.position())) return other.position().compareTo(letter.position()) < 0;
+        return false;
+    }
+
+    /** Whether all before it on its stream has been taken or acknowledged. */
+    private boolean followsOn(StoredLetter letter, Place place) {
+        Position previous = letter.previous();
+        return previous.compareTo(place.letter()) <= 0
+                || isPassed(facts, letter.stream(), letter.first(), previous, Standing.UNCHECKED);
+    }
+
+    /** Whether all before a letter is acknowledged at least so far. Only acknowledged mail is erased, or goes below the floor. */
+    static boolean isPassed(Facts facts, long stream, long first, Position previous, Standing least) {
+        return facts.standingOf(new MessageName(stream, first - 1), 0).isAtLeast(least)
+                || facts.inventory().isErased(previous)
+                || (!previous.isInDrop() && previous.began() < facts.floor());
+    }
+
+    /** A failure ends its stream, so a later letter can show that this one's predecessor was stored. */
+    private boolean hadReceipt(StoredLetter letter) {
+        if (letter.isPreviousStored()) return true;
+        for (Progress.Waiting later : progress.waiting().with(letter.stream())) {
+            boolean isMuchLater = later.position().began() - letter.previous().began() > SETTLED_SECONDS;
+            if (later.position().compareTo(letter.position()) > 0 && (later.isPreviousStored() || isMuchLater))
+                return true;
+        }
+        return false;
+    }
+
+    /** @param lacking the messages before it that it goes past */
+    private Step take(StoredLetter letter, Place place, Fact.Skip.@Nullable Range lacking) {
+        var draft = new Draft(letter, place);
+        if (lacking != null) draft.goPast(lacking);
+        for (StoredLetter.Part part : letter.messages()) {
+            Obstacle obstacle = draft.add(part);
+            if (obstacle != null) return new Step.Wait(letter, obstacle);
+        }
+        if (draft.needsThirdHost()) return new Step.Wait(letter, new Obstacle.ThirdHost());
+        draft.shownKeys.forEach((high, some) ->
+                keys.computeIfAbsent(high, _ -> new ArrayList<>()).addAll(some));
+        Step.Take step = draft.finish();
+        places.put(letter.stream(), step.place);
+        return step;
+    }
+
+    private static boolean isAmong(Key key, Map<Long, List<Key>> keys) {
+        return keys.getOrDefault(key.high(), List.of()).stream().anyMatch(key::matches);
+    }
+
+    /** The step for one letter, message by message. */
+    private final class Draft {
+        final StoredLetter letter;
+        final Place before;
+        final List<Fact.Pick.Copy> copies = new ArrayList<>();
+        final List<Fact.Skip.Range> skips = new ArrayList<>();
+        final List<Showing> showings = new ArrayList<>();
+        final Map<Long, List<Key>> shownKeys = new HashMap<>();
+
+        /** Null until a message is shown in the stream. */
+        @Nullable
+        Object label;
+
+        boolean needsPick;
+        boolean owesGap;
+        long shown;
+
+        Draft(StoredLetter letter, Place before) {
+            this.letter = letter;
+            this.before = before;
+            owesGap = before.owesGap();
+            shown = before.shown();
+        }
+
+        /** That is a gap, unless those messages only repeated mail that the reader has had. */
+        void goPast(Fact.Skip.Range range) {
+            skip(range);
+            long next = range.first();
+            for (Facts.Named it : facts.named(letter.stream(), next)) {
+                if (it.name().seq() > Math.min(next, range.last())) break;
+                if (isShown(it.key()) || facts.standingOf(it.key()) != Standing.UNREAD)
+                    next = it.name().seq() + 1;
+            }
+            owesGap |= next <= range.last();
+        }
+
+        @Nullable
+        Obstacle add(StoredLetter.Part part) {
+            var name = new MessageName(letter.stream(), part.seq());
+            Standing place = facts.standingOf(name, letter.sentAt());
+            if (place == Standing.UNCHECKED) return new Obstacle.Listing();
+            Key key = part.key();
+            if (key != null) return addKeyed(part, key, name, place);
+            if (place == Standing.UNREAD) show(part, name, false);
+            return null;
+        }
+
+        @Nullable
+        Obstacle addKeyed(StoredLetter.Part part, Key key, MessageName name, Standing place) {
+            Standing standing = facts.standingOf(key);
+            if (standing == Standing.UNCHECKED) return new Obstacle.Listing();
+            Facts.Copy pick = standing == Standing.DONE ? null : facts.pickFor(key);
+            boolean isPicked =
+                    pick != null && pick.name().equals(name) && pick.letter().equals(letter.position());
+            MessageName shownAs = null;
+            if (standing == Standing.UNREAD && !isShown(key)) {
+                if (pick != null && !pick.name().equals(pick.shownAs())) shownAs = pick.shownAs();
+                else if (pick != null && !isPicked && isAwaited(pick)) return new Obstacle.OtherCopy(pick);
+                else if (place == Standing.UNREAD && (pick == null || isPicked) && !facts.isSkipped(name))
+                    shownAs = name;
+                else shownAs = alone(part);
+            }
+            if (shownAs != null) {
+                shownKeys.computeIfAbsent(key.high(), _ -> new ArrayList<>()).add(key);
+                show(part, shownAs, pick != null && !pick.isChosen());
+            }
+            boolean isOver = standing.isAtLeast(Standing.PROVEN);
+            if (!name.equals(shownAs) && !isOver && place != Standing.PROVEN)
+                skip(new Fact.Skip.Range(part.seq(), part.seq()));
+            // The ack that hides it may have had no reply, and be lost. It must then have the same name.
+            if (pick != null && isPicked && standing != Standing.UNREAD) shownAs = pick.shownAs();
+            copies.add(new Fact.Pick.Copy(part.seq(), key, shownAs));
+            needsPick |= !isOver && !facts.isChosen(letter.position(), copies.getLast());
+            return null;
+        }
+
+        boolean isShown(Key key) {
+            return isAmong(key, shownKeys) || isAmong(key, keys) || progress.hasShown(key);
+        }
+
+        /** Whether this connection may yet come to that copy. */
+        boolean isAwaited(Facts.Copy pick) {
+            Place there = places.computeIfAbsent(pick.name().stream(), progress::placeIn);
+            return pick.letter().compareTo(there.letter()) > 0 && !progress.hasGivenUp(pick);
+        }
+
+        MessageName alone(StoredLetter.Part part) {
+            byte[] hash = Suite.hash("mail repeat", letter.position().toBytes(), Bytes.of(part.seq()));
+            return new MessageName(Bytes.i64(hash, 0), part.seq());
+        }
+
+        void skip(Fact.Skip.Range range) {
+            if (facts.hasSkip(letter.stream(), range, true)) return;
+            boolean continues = !skips.isEmpty() && skips.getLast().last() + 1 == range.first();
+            skips.add(continues ? new Fact.Skip.Range(skips.removeLast().first(), range.last()) : range);
+        }
+
+        void show(StoredLetter.Part part, MessageName name, boolean wasPicked) {
+            if (name.stream() != letter.stream()) {
+                showings.add(new Showing(letter, part, name, StreamLabels.of(name.stream()), false, true));
+                return;
+            }
+            if (label == null) label = labelOfStream();
+            boolean isNew = reader.isNew.test(letter) && !wasPicked;
+            showings.add(new Showing(letter, part, name, label, owesGap, !isNew));
+            owesGap = false;
+            shown = part.seq();
+        }
+
+        Object labelOfStream() {
+            Object chosen = letter.label();
+            if (chosen == null) return StreamLabels.of(letter.stream());
+            boolean isOnlyUser =
+                    Set.of(letter.stream()).containsAll(facts.labels().usersOf(LabelUses.numberOf(chosen.toString())));
+            return reader.labels.claim(chosen.toString(), letter.stream(), isOwn(), isOnlyUser)
+                    ? chosen
+                    : StreamLabels.of(letter.stream());
+        }
+
+        boolean isOwn() {
+            return letter.asker().equals(reader.asker);
+        }
+
+        boolean hasReadersLabel() {
+            return label != null && label.equals(letter.label());
+        }
+
+        /** An ack under the same label, from a connection that did not choose it, stands or falls with the earlier one. */
+        boolean needsThirdHost() {
+            return letter.label() != null
+                    && label != null
+                    && (!hasReadersLabel() || isOwn())
+                    && facts.unprovenAck(letter.stream(), before.shown() + 1) != null;
+        }
+
+        Step.Take finish() {
+            Fact.Label use = null;
+            if (hasReadersLabel()) {
+                String text = String.valueOf(label);
+                if (!facts.labels().hasUse(LabelUses.numberOf(text), letter.stream(), now, true))
+                    use = Ledger.labelOf(letter, text, now, List.of());
+            }
+            return new Step.Take(
+                    letter,
+                    needsPick ? new Fact.Pick(letter.position(), letter.stream(), 0, 0, copies) : null,
+                    use,
+                    skips.isEmpty() ? null : new Fact.Skip(letter.position(), letter.stream(), skips),
+                    showings,
+                    new Place(letter.stream(), letter.position(), letter.last(), shown, owesGap));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package org.hollowmere.mail.facts;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How far one connection has come. It ends with the connection, and is for one thread at a time. */
+final class Progress {
+    /**
+     * Of one stream.
+     *
+     * @param letter the last that has been taken
+     * @param shown the last {@code seq} that was shown in the stream, or -1
+     * @param owesGap whether the next message that is shown there follows a gap
+     */
+    record Place(long stream, Position letter, long seq, long shown, boolean owesGap) {}
+
+    /** A letter that waits. Its text is fetched again when its turn comes. */
+    record Waiting(long stream, Position position, boolean isPreviousStored) {}
+
+    /** A keyed message that has been shown, and whether it was also sent during the connection. */
+    record Shown(MessageName name, Key key, boolean isNew) {}
+
+    private record Absent(Position letter, FactStore.Finding.Missing why) {}
+
+    private record GivenUp(Position letter, long rank) {}
+
+    private final Table<Place> places;
+    private final Table<Key> keys;
+    private final Table<Shown> shown;
+    private final Table<Waiting> waiting;
+    private final Table<Absent> absent;
+    private final Table<GivenUp> givenUp;
+    private final Table<MessageName> given;
+    private final Table<Long> due;
+    private final Table<Long> stuck;
+
+    Progress(Rows rows) {
+        var space = new Table.Space(rows, () -> 0);
+        places = space.table(
+                it -> List.of(it.stream, it.letter, it.seq, it.shown, it.owesGap),
+                in -> new Place(in.number(), in.position(), in.number(), in.number(), in.flag()));
+        keys = space.table(List::of, Table.Fields::key);
+        shown = space.table(it -> List.of(it.name, it.key, it.isNew), in -> new Shown(in.name(), in.key(), in.flag()));
+        waiting = space.table(
+                it -> List.of(it.stream, it.position, it.isPreviousStored),
+                in -> new Waiting(in.number(), in.position(), in.flag()));
+        absent = space.table(
+                it -> List.of(it.letter, (long) it.why.ordinal()),
+                in -> new Absent(in.position(), FactStore.Finding.Missing.values()[(int) in.number()]));
+        givenUp = space.table(it -> List.of(it.letter, it.rank), in -> new GivenUp(in.position(), in.number()));
+        given = space.names();
+        due = space.numbers();
+        stuck = space.numbers();
+    }
+
+    Place placeIn(long stream) {
+        Place place = places.first(stream);
+        return place != null ? place : new Place(stream, Position.START, -1, -1, false);
+    }
+
+    void moveTo(Place place) {
+        places.replace(place, place.stream);
+    }
+
+    boolean hasShown(Key key) {
+        for (Key it : keys.with(key.high(), key.low())) if (it.matches(key)) return true;
+        return false;
+    }
+
+    void onShown(Shown message) {
+        keys.add(message.key);
+        shown.add(message);
+    }
+
+    /** Those of that stream that no ack on this connection has reached. */
+    Table<Shown> unacknowledged() {
+        return shown;
+    }
+
+    /** The application has been given it, and not only its connection. */
+    void onGiven(MessageName name) {
+        if (name.seq() > givenUpTo(name.stream())) given.replace(name, name.stream());
+    }
+
+    long givenUpTo(long stream) {
+        MessageName mark = given.first(stream);
+        return mark == null ? -1 : mark.seq();
+    }
+
+    Table<Waiting> waiting() {
+        return waiting;
+    }
+
+    /** The streams whose waiting letters are to be planned again. */
+    Table<Long> due() {
+        return due;
+    }
+
+    /** The streams whose first waiting letter has been asked about in vain. */
+    Table<Long> stuck() {
+        return stuck;
+    }
+
+    /** It counts only once the facts have been listed after the hosts said so. */
+    void onAbsent(Position letter, FactStore.Finding.Missing why) {
+        absent.replace(new Absent(letter, why), letter);
+    }
+
+    FactStore.Finding.@Nullable Missing whyAbsent(Position letter) {
+        Absent it = absent.first(letter);
+        return it == null ? null : it.why;
+    }
+
+    /** That pick's copy will not be shown on this connection, so another must be. */
+    void giveUp(Facts.Copy pick) {
+        givenUp.add(new GivenUp(pick.letter(), pick.rank()));
+    }
+
+    boolean hasGivenUp(Facts.Copy pick) {
+        return givenUp.has(pick.letter(), pick.rank());
+    }
+}

@@ -1,0 +1,338 @@
+package org.hollowmere.mail.facts;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.hollowmere.mail.facts.FactStore.Finding;
+import org.hollowmere.mail.facts.Planner.Obstacle;
+import org.hollowmere.mail.facts.Planner.Step;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's way through the mail. It fetches letters, has the {@link Planner} judge them, records what that asks for, and finds out
+ * what has become of the letters that others wait for. It is for one thread at a time, and a call that fails can be repeated.
+ */
+public final class Reading implements AutoCloseable {
+    /** Of the letters that are fetched again, or asked about, at once. */
+    private static final int PAGE = 64;
+
+    /** Of one page. Two routers that keep outbidding each other must pause. */
+    private static final int MAX_PLANS = 8;
+
+    private final Ledger ledger;
+    private final LetterFeed feed;
+    private final Rows rows;
+    private final Progress progress;
+    private final Planner.Reader reader;
+
+    /** The streams that wait for a picked copy which is stored. */
+    private final Map<Long, Facts.Copy> deadlocked = new LinkedHashMap<>();
+
+    /** Letters that have been fetched, and not yet been taken or set to wait. */
+    private List<StoredLetter> page = List.of();
+
+    private volatile boolean mustList = true;
+    private volatile boolean mustAskAgain;
+    private volatile boolean isWaiting;
+    private volatile boolean lacksLetter;
+
+    /** @param isNew whether a letter was sent after the connection began, so that no earlier reader has been shown it */
+    public Reading(Ledger ledger, Rows rows, Asker asker, Predicate<StoredLetter> isNew) {
+        this.ledger = ledger;
+        this.rows = rows;
+        feed = ledger.store().letters();
+        progress = new Progress(rows);
+        reader = new Planner.Reader(asker, new Labels(), progress, isNew);
+    }
+
+    /** The next few messages, or none if it has shown all that it can for now. */
+    public List<Showing> next(long now) throws StorageFailure {
+        if (mustList) list();
+        if (mustAskAgain) {
+            mustAskAgain = false;
+            ledger.change(_ -> progress.stuck().clear());
+        }
+        for (boolean isAtEnd = false; ; ) {
+            if (page.isEmpty()) page = fetchDue();
+            if (page.isEmpty() && !isAtEnd) {
+                page = feed.next();
+                isAtEnd = page.isEmpty();
+            }
+            if (page.isEmpty() && !askAboutObstacles(now)) return List.of();
+            List<Showing> showings = page.isEmpty() ? List.of() : takePage(now);
+            if (!showings.isEmpty()) return showings;
+        }
+    }
+
+    /** Has the next call ask the hosts for all that has come since. Any thread may call it, as it may the next five. */
+    public void poll() {
+        mustList = true;
+        askAgain();
+    }
+
+    /** Has the next call ask again about the letters that others wait for. */
+    public void askAgain() {
+        mustAskAgain = true;
+    }
+
+    public void follow(Runnable onNews) {
+        feed.follow(onNews);
+    }
+
+    /** Whether letters waited for others when it last had nothing to show. */
+    public boolean isWaiting() {
+        return isWaiting;
+    }
+
+    /** Whether one of those waited for a confirmed letter, or for a host. */
+    public boolean lacksLetter() {
+        return lacksLetter;
+    }
+
+    public Labels labels() {
+        return reader.labels();
+    }
+
+    /** The application has been given these. */
+    public void onGiven(List<MessageName> names) {
+        ledger.change(facts -> {
+            for (MessageName name : names) {
+                progress.onGiven(name);
+                facts.inventory().onGiven(name);
+            }
+        });
+    }
+
+    /** It fetches no more letters. Its acks can still be written. */
+    public void stop() {
+        feed.close();
+    }
+
+    @Override
+    public void close() {
+        stop();
+        ledger.change(_ -> rows.close());
+    }
+
+    /** Only under the ledger's lock. */
+    Progress progress() {
+        return progress;
+    }
+
+    private void list() throws StorageFailure {
+        mustList = false;
+        try {
+            ledger.list(false);
+        } catch (StorageFailure e) {
+            mustList = true;
+            throw e;
+        }
+        feed.poll();
+    }
+
+    private List<Showing> takePage(long now) throws StorageFailure {
+        page.forEach(ledger::meet);
+        for (int plans = 0; plans < MAX_PLANS; plans++) {
+            List<Step> steps = ledger.think(facts -> Planner.plan(facts, reader, page, now));
+            if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) ledger.list(true);
+            else if (record(steps)) return ledger.think(facts -> commit(facts, steps));
+        }
+        throw new StorageFailure(
+                StorageFailure.Kind.LATE, "Another router is reading the mailbox too.", "Its mail comes in a moment.");
+    }
+
+    /** False if the steps must be planned anew. */
+    private boolean record(List<Step> steps) throws StorageFailure {
+        var picks = new ArrayList<Fact.Pick>();
+        var labels = new ArrayList<Fact.Label>();
+        var skips = new ArrayList<Fact.Skip>();
+        var orphans = new ArrayList<Position>();
+        for (Step step : steps) {
+            if (step instanceof Step.Discard) orphans.add(step.letter().position());
+            if (!(step instanceof Step.Take take)) continue;
+            if (take.pick() != null) picks.add(take.pick());
+            if (take.label() != null) labels.add(take.label());
+            if (take.skip() != null) skips.add(take.skip());
+        }
+        if (ledger.isOneCopy()) {
+            unlessFull(() -> ledger.write(labels)); // Its parcels have them too.
+            ledger.onWritten(skips);
+            return true;
+        }
+        if (!ledger.choose(picks, labels)) return false;
+        ledger.write(skips);
+        if (!orphans.isEmpty()) unlessFull(() -> ledger.store().discard(orphans));
+        return true;
+    }
+
+    private List<Showing> commit(Facts facts, List<Step> steps) {
+        var showings = new ArrayList<Showing>();
+        for (Step step : steps) {
+            StoredLetter letter = step.letter();
+            var waiting = new Progress.Waiting(letter.stream(), letter.position(), letter.isPreviousStored());
+            if (step instanceof Step.Wait) {
+                if (progress.waiting().add(waiting)) progress.stuck().remove(letter.stream());
+                continue;
+            }
+            if (step instanceof Step.Discard) progress.onAbsent(letter.position(), Finding.Missing.NEVER_STORED);
+            if (step instanceof Step.Take take) {
+                progress.moveTo(take.place());
+                for (Showing it : take.showings()) showings.add(onShown(facts, it));
+            }
+            if (!progress.waiting().has(letter.stream())) continue;
+            progress.waiting().remove(waiting);
+            progress.due().add(letter.stream());
+        }
+        page = List.of();
+        // What waited for another copy may be free now.
+        if (showings.stream().anyMatch(it -> it.part().key() != null))
+            deadlocked.keySet().forEach(progress.stuck()::remove);
+        return showings;
+    }
+
+    private Showing onShown(Facts facts, Showing it) {
+        Key key = it.part().key();
+        if (key != null) progress.onShown(new Progress.Shown(it.name(), key, !it.mayBeKnown()));
+        boolean wasGiven = it.name().seq() <= facts.inventory().givenUpTo(it.name().stream());
+        return wasGiven ? new Showing(it.letter(), it.part(), it.name(), it.label(), it.followsGap(), true) : it;
+    }
+
+    /** The first waiting letters of a stream that has moved on. */
+    private List<StoredLetter> fetchDue() throws StorageFailure {
+        for (Long stream; (stream = ledger.think(_ -> progress.due().first())) != null; ) {
+            long due = stream;
+            List<StoredLetter> letters =
+                    fetch(ledger.think(_ -> first(progress.waiting().with(due))));
+            ledger.change(_ -> {
+                progress.stuck().remove(due);
+                if (!letters.isEmpty() || !progress.waiting().has(due))
+                    progress.due().remove(due);
+            });
+            if (!letters.isEmpty()) return letters;
+        }
+        return List.of();
+    }
+
+    /** Those that are gone wait no more. */
+    private List<StoredLetter> fetch(List<Progress.Waiting> waiting) throws StorageFailure {
+        if (waiting.isEmpty()) return List.of();
+        Map<Position, Finding> found = ledger.store()
+                .find(waiting.stream().map(Progress.Waiting::position).toList());
+        var letters = new ArrayList<StoredLetter>();
+        for (Progress.Waiting it : waiting) {
+            Finding finding = found.get(it.position());
+            if (finding instanceof Finding.Stored(StoredLetter letter)) letters.add(letter);
+            else if (finding != null) ledger.change(_ -> progress.waiting().remove(it));
+        }
+        return letters;
+    }
+
+    /** For some streams that wait, and have not been asked about. False if there are none, and no wait can be given up. */
+    private boolean askAboutObstacles(long now) throws StorageFailure {
+        List<Progress.Waiting> heads = ledger.think(_ -> heads(false));
+        if (heads.isEmpty()) return giveUpDeadlock();
+        List<StoredLetter> letters = fetch(heads);
+        List<Step> steps = ledger.think(facts -> Planner.plan(facts, reader, letters, now));
+        var sought = new LinkedHashMap<Position, List<Step>>();
+        for (Step step : steps) {
+            Position awaited = switch (obstacleOf(step)) {
+                case Obstacle.Predecessor() -> step.letter().previous();
+                case Obstacle.OtherCopy(Facts.Copy pick) -> pick.letter();
+                case null, default -> null;
+            };
+            if (awaited != null)
+                sought.computeIfAbsent(awaited, _ -> new ArrayList<>()).add(step);
+        }
+        Map<Position, Finding> found =
+                sought.isEmpty() ? Map.of() : ledger.store().find(List.copyOf(sought.keySet()));
+        boolean needsAll = steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.ThirdHost);
+        // Absence counts only if the facts are listed afterwards: the letter may have gone for an ack.
+        if (needsAll || found.values().stream().anyMatch(Finding.Missing.class::isInstance)) ledger.list(needsAll);
+        ledger.change(_ -> {
+            var next = new ArrayList<StoredLetter>();
+            for (var it : found.entrySet())
+                for (Step step : sought.getOrDefault(it.getKey(), List.of())) note(step, it.getValue(), next);
+            for (Step step : steps) {
+                boolean isUnanswered = sought.entrySet().stream()
+                        .anyMatch(it -> it.getValue().contains(step) && !found.containsKey(it.getKey()));
+                if (!isUnanswered) progress.stuck().add(step.letter().stream());
+                next.add(step.letter());
+            }
+            page = next;
+        });
+        return true;
+    }
+
+    private void note(Step waits, Finding finding, List<StoredLetter> next) {
+        Facts.Copy pick = obstacleOf(waits) instanceof Obstacle.OtherCopy(Facts.Copy it) ? it : null;
+        switch (finding) {
+            case Finding.Stored(StoredLetter letter) -> {
+                boolean isOfStream = letter.stream() == waits.letter().stream();
+                if (pick != null) deadlocked.put(waits.letter().stream(), pick);
+                if (pick == null && !isOfStream) progress.onAbsent(letter.position(), Finding.Missing.NEVER_STORED);
+                else if (!progress.waiting().has(letter.stream(), letter.position())) next.add(letter);
+            }
+            case Finding.Missing why -> {
+                if (pick != null) progress.giveUp(pick);
+                else progress.onAbsent(waits.letter().previous(), why);
+            }
+        }
+    }
+
+    /** Picks that wait for each other, or for a letter that cannot be had, are given up last, and one at a time. */
+    private boolean giveUpDeadlock() {
+        return ledger.think(_ -> {
+            for (var streams = deadlocked.entrySet().iterator(); streams.hasNext(); ) {
+                var it = streams.next();
+                Facts.Copy pick = it.getValue();
+                long stream = it.getKey();
+                streams.remove();
+                if (progress.hasShown(pick.key()) || !progress.waiting().has(stream)) continue;
+                progress.giveUp(pick);
+                progress.due().add(stream);
+                return true;
+            }
+            List<Progress.Waiting> heads = heads(true);
+            isWaiting = !heads.isEmpty();
+            lacksLetter = heads.stream().anyMatch(Progress.Waiting::isPreviousStored);
+            return false;
+        });
+    }
+
+    /** The first waiting letter of some streams. */
+    private List<Progress.Waiting> heads(boolean areStuck) {
+        var heads = new ArrayList<Progress.Waiting>();
+        for (Progress.Waiting head = progress.waiting().first();
+                head != null && heads.size() < PAGE;
+                head = progress.waiting().firstBeyond(head.stream())) {
+            if (progress.stuck().has(head.stream()) == areStuck) heads.add(head);
+        }
+        return heads;
+    }
+
+    private static <T> List<T> first(Iterable<T> all) {
+        var some = new ArrayList<T>();
+        for (var it = all.iterator(); some.size() < PAGE && it.hasNext(); ) some.add(it.next());
+        return some;
+    }
+
+    private static @Nullable Obstacle obstacleOf(Step step) {
+        return step instanceof Step.Wait wait ? wait.obstacle() : null;
+    }
+
+    @FunctionalInterface
+    private interface Write {
+        void make() throws StorageFailure;
+    }
+
+    /** For what can wait. Mail must be readable where there is no room, or none could ever be freed. */
+    private static void unlessFull(Write write) throws StorageFailure {
+        try {
+            write.make();
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e;
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package org.hollowmere.mail.facts;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.hollowmere.mail.facts.Inventory.Header;
+
+/**
+ * Frees the room of acknowledged mail. Nothing else erases a confirmed letter, and this does so only on proof: an ack reaches its end, all
+ * its keys are done, and both facts are on two hosts. Any router may sweep at any time. In one run it is for one thread at a time.
+ */
+public final class Sweeper {
+    /** Of the letters and keys in one round. */
+    private static final int ROUND = 1024;
+
+    /** Far longer than an epoch of any writer, and than clocks differ. */
+    private static final long FLOOR_AGE_SECONDS = Duration.ofDays(2).toSeconds();
+
+    /** Hosts keep facts for so long behind the floor. */
+    private static final long FACTS_AGE_SECONDS = Duration.ofDays(32).toSeconds();
+
+    private final Ledger ledger;
+
+    /** Which listing began at each time at which the floor was due. */
+    private final NavigableMap<Long, Long> listings = new TreeMap<>();
+
+    private long forgottenUpTo;
+
+    public Sweeper(Ledger ledger) {
+        this.ledger = ledger;
+    }
+
+    public boolean hasWork() {
+        return ledger.think(facts -> facts.inventory().hasDue());
+    }
+
+    /** Whether room could be freed if all three hosts were heard. */
+    public boolean awaitsThirdHost() {
+        return ledger.think(facts -> facts.inventory().hasDeferred());
+    }
+
+    /** Does all that is due. Returns whether it has erased a letter. */
+    public boolean sweep(boolean asksThirdHost) throws StorageFailure {
+        boolean hasErased = sweepDue();
+        if (!asksThirdHost || !awaitsThirdHost() || !ledger.list(true)) return hasErased;
+        ledger.change(facts -> facts.inventory().resumeDeferred());
+        return sweepDue() || hasErased;
+    }
+
+    /** Lets the store forget what is old. It needs all three hosts, and passes no stored letter, nor an ack whose keys are not done. */
+    public void raiseFloor(long now) throws StorageFailure {
+        listings.put(now / 1000, ledger.think(Facts::beginListing));
+        if (!ledger.list(true)) return;
+        var _ = sweep(true);
+        OptionalLong oldest =
+                awaitsThirdHost() ? OptionalLong.empty() : ledger.store().oldestLetter();
+        if (oldest.isEmpty()) return;
+        long floor = Math.min(oldest.getAsLong(), now / 1000 - FLOOR_AGE_SECONDS);
+        if (floor <= ledger.think(Facts::floor)) return;
+        ledger.store().raiseFloor(floor);
+        ledger.onWritten(List.of(new Fact.Floor(floor)));
+        forgetWhatCameBefore(floor - FACTS_AGE_SECONDS);
+    }
+
+    static List<Fact> asFacts(List<Fact.Ack.Entry> acks, List<Key> done) {
+        var facts = new ArrayList<Fact>();
+        for (int from = 0; from < acks.size(); from += Fact.MAX_ENTRIES)
+            facts.add(new Fact.Ack(acks.subList(from, Math.min(acks.size(), from + Fact.MAX_ENTRIES))));
+        for (int from = 0; from < done.size(); from += Fact.MAX_ENTRIES)
+            facts.add(new Fact.Done(done.subList(from, Math.min(done.size(), from + Fact.MAX_ENTRIES))));
+        return facts;
+    }
+
+    /** It reads all that the run knows, so it does that once a day. */
+    private void forgetWhatCameBefore(long second) {
+        Map.Entry<Long, Long> listing = listings.floorEntry(second);
+        if (listing == null || second - forgottenUpTo < Duration.ofDays(1).toSeconds()) return;
+        forgottenUpTo = second;
+        for (long[] next = {}; next != null; ) {
+            long[] from = next;
+            next = ledger.think(facts -> facts.forget(from, listing.getValue()));
+        }
+        listings.headMap(listing.getKey()).clear();
+    }
+
+    private boolean sweepDue() throws StorageFailure {
+        boolean hasErased = false;
+        while (hasWork()) {
+            Round round = ledger.think(facts -> new Round(facts, ledger.isOneCopy()));
+            try {
+                carryOut(round);
+            } catch (StorageFailure e) {
+                ledger.change(facts -> round.places.forEach(facts.inventory()::markDue));
+                throw e;
+            }
+            hasErased |= !round.letters.isEmpty();
+        }
+        return hasErased;
+    }
+
+    private void carryOut(Round round) throws StorageFailure {
+        ledger.write(asFacts(List.copyOf(round.acks), List.copyOf(round.keys)));
+        if (!round.letters.isEmpty())
+            ledger.store().erase(round.letters.stream().map(Header::position).toList());
+        ledger.change(facts -> round.letters.forEach(facts.inventory()::onErased));
+        if (!round.parts.isEmpty()) ledger.store().eraseText(round.parts);
+    }
+
+    /** What follows from the facts at some of the places that are due. It does no I/O. */
+    private static final class Round {
+        final Facts facts;
+        final Inventory inventory;
+        final boolean isOneCopy;
+        final List<MessageName> places = new ArrayList<>();
+
+        // To be written before anything is erased.
+        final Set<Fact.Ack.Entry> acks = new LinkedHashSet<>();
+        final Set<Key> keys = new LinkedHashSet<>();
+
+        final List<Header> letters = new ArrayList<>();
+        final Set<Position> positions = new HashSet<>();
+
+        /** Of letters that stay, the messages that will never be shown. */
+        final Map<Position, LongPredicate> parts = new HashMap<>();
+
+        Round(Facts facts, boolean isOneCopy) {
+            this.facts = facts;
+            this.isOneCopy = isOneCopy;
+            inventory = facts.inventory();
+            for (MessageName from; !isFull() && places.size() < ROUND && (from = inventory.takeDue()) != null; ) {
+                places.add(from);
+                settleLabels(from);
+                if (settleKeys(from)) erase(from);
+            }
+        }
+
+        boolean isFull() {
+            return letters.size() + parts.size() >= ROUND || keys.size() >= Fact.MAX_ENTRIES;
+        }
+
+        /** An ack under a reader's label becomes a plain one once three hosts know of no other stream that it may mean. */
+        void settleLabels(MessageName from) {
+            for (Facts.MetAck ack : facts.acks(from.stream(), from.seq())) {
+                Fact.Ack.Entry it = ack.entry();
+                if (it.label() == 0 || !facts.labels().allows(it)) continue;
+                var plain = new Fact.Ack.Entry(it.stream(), it.seq(), it.sentBy(), it.isExact(), 0);
+                if (facts.hasAck(plain)) continue;
+                if (facts.isProven(ack)) acks.add(plain);
+                else inventory.defer(from);
+            }
+        }
+
+        /** Makes the keys done that acks are proven to name, whether or not their letters are stored. False if the round is full. */
+        boolean settleKeys(MessageName from) {
+            long upTo = inventory.highestAck(from.stream());
+            for (Facts.Named it : facts.named(from.stream(), from.seq())) {
+                if (it.name().seq() > upTo) break;
+                if (isFull()) {
+                    inventory.markDue(from);
+                    return false;
+                }
+                switch (facts.standingOf(it.key())) {
+                    case PROVEN -> keys.add(it.key());
+                    case UNCHECKED, HIDDEN -> inventory.defer(it.name());
+                    case UNREAD, DONE -> {}
+                }
+            }
+            return true;
+        }
+
+        /** It goes by the keys that were done before this round. Those of this one make their letters due again. */
+        void erase(MessageName from) {
+            for (Header letter : inventory.letters(from.stream(), from.seq())) {
+                if (isFull()) {
+                    inventory.markDue(new MessageName(letter.stream(), letter.first()));
+                    return;
+                }
+                List<Inventory.Held> held = inventory.keysOf(letter.position());
+                List<Inventory.Held> spent = held.stream()
+                        .filter(it -> facts.doneAs(it.key(), false) != null)
+                        .toList();
+                boolean isReached = reaches(letter, letter.last(), false);
+                if (spent.size() == held.size() && (isReached || hasOnlyRepeatsLeft(letter))) {
+                    erase(letter, spent);
+                    continue;
+                }
+                if (isOneCopy) eraseText(letter, held, spent);
+                if (!isReached && spent.isEmpty()) return;
+            }
+        }
+
+        void erase(Header letter, List<Inventory.Held> spent) {
+            if (!positions.add(letter.position())) return;
+            letters.add(letter);
+            for (Inventory.Held it : spent) {
+                Key key = it.key();
+                Key done = Objects.requireNonNull(facts.doneAs(key, false));
+                // The first repeat through the drop may itself be repeated there for a month.
+                if (key.isInDrop() && !done.isInDrop()) keys.add(key);
+                else if (facts.doneAs(key, true) == null) keys.add(done);
+            }
+            if (reaches(letter, letter.last(), true)) return;
+            // A letter that names no predecessor may have one, which an ack would reach.
+            boolean mayFollowUnread = letter.previous().equals(Position.START)
+                    && letter.first() > 0
+                    && !reaches(letter, letter.first() - 1, false);
+            if (!mayFollowUnread)
+                acks.add(new Fact.Ack.Entry(letter.stream(), letter.last(), Long.MAX_VALUE, false, 0));
+        }
+
+        /** Whether all before it is acknowledged, and no message without a key is left in it. */
+        boolean hasOnlyRepeatsLeft(Header letter) {
+            if (letter.lastUnkeyed() >= 0) return reaches(letter, letter.lastUnkeyed(), false);
+            return letter.previous().equals(Position.START)
+                    || positions.contains(letter.previous())
+                    || Planner.isPassed(facts, letter.stream(), letter.first(), letter.previous(), Standing.PROVEN);
+        }
+
+        void eraseText(Header letter, List<Inventory.Held> held, List<Inventory.Held> spent) {
+            long upTo = facts.ackedUpTo(letter.stream(), letter.first() - 1, letter.sentAt());
+            if (upTo < letter.first() && spent.isEmpty()) return;
+            Set<Long> keyed = seqsOf(held);
+            Set<Long> done = seqsOf(spent);
+            parts.put(letter.position(), seq -> keyed.contains(seq) ? done.contains(seq) : seq <= upTo);
+        }
+
+        /** Whether an ack reaches that message for good. */
+        boolean reaches(Header letter, long seq, boolean mustBeWritten) {
+            for (Facts.MetAck ack : facts.acks(letter.stream(), seq)) {
+                Fact.Ack.Entry it = ack.entry();
+                if (it.label() == 0 && it.sentBy() >= letter.sentAt() && (ack.isWritten() || !mustBeWritten))
+                    return true;
+            }
+            return false;
+        }
+
+        static Set<Long> seqsOf(List<Inventory.Held> held) {
+            return held.stream().map(it -> it.name().seq()).collect(Collectors.toSet());
+        }
+    }
+}
