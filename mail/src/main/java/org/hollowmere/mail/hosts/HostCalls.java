@@ -239,7 +239,7 @@ final class HostCalls implements AutoCloseable {
         return call(
                 _ -> isShort(entries)
                         ? shortWrites.write(entries, credential, limit)
-                        : longWrites.write(entries, credential, shortWrites.patience(limit, credential)),
+                        : longWrites.write(entries, credential, shortWrites.patience(limit)),
                 limit);
     }
 

@@ -32,7 +32,7 @@ import org.hollowmere.store.wire.Suite;
  * a key of the mailbox's. That key is derived from the mailbox's secret and the group, and says nothing of its address.
  */
 public final class MailFormat implements Format {
-    /** The versions of a parcel after its first: its writer has taken it back, or another run relies on it. */
+    /** The versions that earlier releases gave a parcel which its writer had taken back, or on which another run relied. */
     static final long VOID = 1;
 
     static final long KEPT = 2;
@@ -40,7 +40,7 @@ public final class MailFormat implements Format {
     /** The record of a {@link LogRecovery}. Its version is a time. It comes with the notes, and no floor reaches it. */
     static final Name CLOSING = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 2));
 
-    /** Its version is the highest ballot of an {@code Election}. It comes with the notes too. */
+    /** Its version is the highest ballot for picks. No floor reaches it. */
     static final Name BALLOT = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 3));
 
     /** The {@link Entry#kind}s. */
@@ -156,7 +156,7 @@ public final class MailFormat implements Format {
         this.group = group;
     }
 
-    /** What a tenant's unread mail is charged to, or else its keys, notes, voids and tombstones. */
+    /** What a tenant's unread mail is charged to, or else its facts and tombstones. */
     static Tag account(byte[] tenant, boolean isMail) {
         return new Tag(Suite.hash(isMail ? "mail account" : "mail upkeep account", tenant));
     }
@@ -166,30 +166,21 @@ public final class MailFormat implements Format {
         return Grant.of(entry.bytes(), Crypto.SIGNATURE + 1);
     }
 
-    /** That of the mailbox to which a verified record belongs. */
-    static RecordId closingOf(Entry entry) {
+    /** The id of another record of the mailbox to which a verified one belongs. */
+    static RecordId idBeside(Entry entry, Name name) {
         int at = Crypto.SIGNATURE + 1;
         byte[] owner = ownerOf(Arrays.copyOfRange(entry.bytes(), at, at + CHAIN_BYTES));
-        return idOf(boxOf(owner, CLOSING.section(), RecordType.SEALED), CLOSING.position());
+        return idOf(boxOf(owner, name.section(), RecordType.SEALED), name.position());
     }
 
-    /** Whether a verified, sealed record announces a move of as many bytes as its version says. */
-    static boolean announcesMove(Entry entry) {
-        return entry.version() > 0 && isIn(Section.MOVED, entry);
-    }
-
-    /** Of a verified, sealed record. */
-    static boolean hasPins(Entry entry) {
-        return (entry.version() == 1 || entry.version() == 3) && isIn(Section.KEYS, entry);
+    /** Of a record that has been verified: whether it is a parcel, and so is charged to the tenant's quota. */
+    static boolean isMail(Entry entry) {
+        return entry.kind() == RecordType.SEALED.ordinal() && sectionOf(entry) == Section.PARCELS && entry.version() != VOID;
     }
 
     /** Of a record that has been verified. */
     static Section sectionOf(Entry entry) {
         return Section.values()[entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1]];
-    }
-
-    private static boolean isIn(Section section, Entry entry) {
-        return entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1] == section.ordinal();
     }
 
     static Position positionOf(RecordId id) {

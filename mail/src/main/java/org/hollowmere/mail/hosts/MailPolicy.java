@@ -36,30 +36,28 @@ public final class MailPolicy implements Policy {
     /** That of its hosts' key files. */
     public static final String PURPOSE = "mail";
 
-    /** For keys, notes and tombstones, besides a multiple of the quota. */
+    /** For facts and tombstones, besides a multiple of the quota. */
     private static final long UPKEEP_BYTES = 64 << 20;
 
-    /** For what a reader writes before it erases: the pins of a page, and the keys of some acks. */
+    /** For what a reader writes before it erases: the picks of a page, and some acks. */
     private static final long REVOKED_SLACK_BYTES = 1 << 20;
 
     private static final int UPKEEP_PER_MAIL = 4;
 
-    /** The shortest keyed message takes so many times its length in keys, if it is acknowledged alone. */
-    private static final int KEYS_PER_MAIL = 29;
+    /** The shortest keyed message takes so many times its length in acks and keys, if it is acknowledged alone. */
+    private static final int ACKS_PER_MAIL = 56;
 
-    private static final int PINS_PER_MAIL = 3;
+    private static final int PICKS_PER_MAIL = 4;
 
     private static final long KEPT_FREE_BYTES = 4 << 20;
     private static final long FREE_FOR_READING_BYTES = 5 << 19;
-    private static final long FREE_FOR_ACKS_BYTES = 1 << 20;
+    private static final long FREE_FOR_ACKS_BYTES = 1 << 19;
+    private static final long HELD_FOR_READING_BYTES = 2 << 20;
 
     private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
 
-    /** By the network's time, and by {@link Platform#nanoTime}. */
-    private record Due(long time, long nanoTime) {}
-
-    /** @param deadlines for the low bits of each position's count */
-    private record Write(byte[] credential, Map<Integer, Due> deadlines) {}
+    /** @param deadlines by {@link Platform#nanoTime}, for the low bits of each position's count */
+    private record Write(byte[] credential, Map<Integer, Long> deadlines) {}
 
     private final MailFormat format;
     private final DropPolicy drops;
@@ -98,21 +96,18 @@ public final class MailPolicy implements Policy {
         Grant grant = MailFormat.grantOf(entry);
         Admission upkeep = holdings -> forUpkeep(entry, grant, holdings);
         if (entry.kind() != RecordType.SEALED.ordinal()) return upkeep;
-        if (MailFormat.announcesMove(entry))
-            return holdings -> forNewMail(Math.min(entry.version(), Long.MAX_VALUE / 2), grant, holdings);
-        RecordId closing = MailFormat.closingOf(entry);
+        Position at = MailFormat.positionOf(entry.id());
         try {
-            // Whatever a router's clock says, a closing is of the past, and no mail is taken that one would exclude.
-            if (entry.id().equals(closing) && entry.version() > latest()) return Admission.refusing(Reason.WRONG_DATE);
-            if (credential.length == 0 || entry.version() > 0) return upkeep;
-            Due due = deadlinesOf(credential)
-                    .get(ByteBuffer.wrap(entry.id().reveal()).getInt(RecordId.SIZE - Integer.BYTES));
-            if (due == null) return upkeep;
-            return new Timed(
-                    () -> Platform.current().nanoTime() - due.nanoTime > 0,
-                    holdings -> due.time <= holdings.holding(closing).version()
-                            ? refuse(Reason.WRONG_DATE)
-                            : forNewMail(entry.size(), grant, holdings));
+            if (at.isMoved() && MailFormat.sectionOf(entry) == Section.MARKS)
+                return latest() - 1000 * at.began() > Marks.MOVE_ENDS_WITHIN_MILLIS ? Admission.refusing(Reason.WRONG_DATE) : upkeep;
+            if (!MailFormat.isMail(entry)) return upkeep;
+            Admission asNewMail = holdings -> forNewMail(entry.size(), grant, holdings);
+            if (at.isMoved()) {
+                RecordId end = MailFormat.idBeside(entry, Marks.endOfMove(at));
+                return holdings -> (holdings.holding(end).isAbsent() ? asNewMail : upkeep).refusal(holdings);
+            }
+            Long due = credential.length == 0 ? null : deadlinesOf(credential).get((int) at.count());
+            return due == null ? upkeep : new Timed(() -> Platform.current().nanoTime() - due > 0, asNewMail);
         } catch (IOException _) {
             return Admission.refusing(Reason.CATCHING_UP);
         }
@@ -129,12 +124,19 @@ public final class MailPolicy implements Policy {
     public long leavesFree(Entry entry) {
         if (entry.bytes().length == Revocation.SIZE) return 0;
         if (DropFormat.isOfDrop(entry.bytes())) return DropFormat.isLetter(entry) ? FREE_FOR_READING_BYTES : 0;
-        if (entry.kind() != RecordType.SEALED.ordinal()) return 0;
-        if (MailFormat.hasPins(entry)) return FREE_FOR_ACKS_BYTES;
-        return entry.account()
-                        .equals(MailFormat.account(MailFormat.grantOf(entry).tenant(), true))
-                ? FREE_FOR_READING_BYTES
-                : 0;
+        return MailFormat.isMail(entry) ? FREE_FOR_READING_BYTES : yieldsToAcks(entry) ? FREE_FOR_ACKS_BYTES : 0;
+    }
+
+    /** Without facts, mail can be neither read nor erased. */
+    @Override
+    public boolean mayUseReserve(Entry entry) {
+        if (entry.bytes().length == Revocation.SIZE) return true;
+        return DropFormat.isOfDrop(entry.bytes()) ? entry.kind() == DropFormat.ERASURE : !MailFormat.isMail(entry);
+    }
+
+    @Override
+    public long heldReserve() {
+        return HELD_FOR_READING_BYTES;
     }
 
     @Override
@@ -188,7 +190,7 @@ public final class MailPolicy implements Policy {
     private Optional<Refusal> forNewMail(long bytes, Grant grant, Holdings holdings) throws IOException {
         if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
         if (holdings.bytesOf(MailFormat.account(grant.tenant(), true)) + bytes > grant.quotaBytes()
-                || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepWithPins(grant) / 2) {
+                || holdings.bytesOf(MailFormat.account(grant.tenant(), false)) > upkeepWithPicks(grant) / 2) {
             return refuse(Reason.QUOTA);
         }
         return fits(bytes, holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
@@ -202,21 +204,26 @@ public final class MailPolicy implements Policy {
 
     /** A reader also writes back mail that only one host has. */
     private Optional<Refusal> forUpkeep(Entry entry, Grant grant, Holdings holdings) throws IOException {
-        boolean isMail = entry.account().equals(MailFormat.account(grant.tenant(), true));
-        long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepWithPins(grant);
+        boolean isMail = MailFormat.isMail(entry);
+        long limit = isMail ? grant.quotaBytes() + grant.quotaBytes() / 4 + Entry.MAX_BYTES : upkeepWithPicks(grant);
         // These take the place of a record, and so make room.
         boolean replaces = entry.kind() != RecordType.SEALED.ordinal()
                 && !holdings.holding(entry.id()).isAbsent();
-        // Mail can be read without pins, so they must leave room for the keys of its acks.
-        if (entry.kind() == RecordType.SEALED.ordinal() && MailFormat.hasPins(entry)) {
-            if (holdings.freeDisk() < FREE_FOR_ACKS_BYTES) return refuse(Reason.DISK_FULL);
-            limit -= limit / 4;
-        }
+        if (yieldsToAcks(entry)) limit -= limit / 4;
         if (!replaces && isRevoked(grant, holdings) && !windsDown(entry, grant, isMail, holdings))
             return refuse(Reason.NOT_ALLOWED);
         return replaces || holdings.bytesOf(entry.account()) + entry.size() <= limit
                 ? Optional.empty()
                 : refuse(Reason.QUOTA);
+    }
+
+    /** Only acks free room, so the last of it is theirs. */
+    private static boolean yieldsToAcks(Entry entry) {
+        Section section = MailFormat.sectionOf(entry);
+        return entry.kind() == RecordType.SEALED.ordinal()
+                && section != Section.PARCELS
+                && section != Section.ACKS
+                && section != Section.DONE;
     }
 
     /** A revoked tenant may write only what reading and acknowledging its mail can take. */
@@ -229,23 +236,23 @@ public final class MailPolicy implements Policy {
                 + holdings.bytesOf(DropPolicy.account(grant, DropFormat.PAID))
                 + holdings.bytesOf(DropPolicy.account(grant, DropFormat.FREE));
         long upkeep = holdings.bytesOf(entry.account());
-        long most = leastBurdens.merge(entry.account(), upkeep + (KEYS_PER_MAIL + PINS_PER_MAIL) * mail, Math::min)
+        long most = leastBurdens.merge(entry.account(), upkeep + (ACKS_PER_MAIL + PICKS_PER_MAIL) * mail, Math::min)
                 + REVOKED_SLACK_BYTES;
-        long keptForAcks = MailFormat.hasPins(entry) ? KEYS_PER_MAIL * mail + REVOKED_SLACK_BYTES / 2 : 0;
+        long keptForAcks = yieldsToAcks(entry) ? ACKS_PER_MAIL * mail + REVOKED_SLACK_BYTES / 2 : 0;
         return upkeep + entry.size() + keptForAcks <= most;
     }
 
     @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})
-    private Map<Integer, Due> deadlinesOf(byte[] credential) throws IOException {
+    private Map<Integer, Long> deadlinesOf(byte[] credential) throws IOException {
         Write write = lastWrite;
         if (write != null && write.credential == credential) return write.deadlines;
         long asked = Platform.current().nanoTime();
         long now = latest();
-        var deadlines = new HashMap<Integer, Due>();
+        var deadlines = new HashMap<Integer, Long>();
         for (var in = ByteBuffer.wrap(credential); in.remaining() >= DEADLINE_BYTES; ) {
             int count = in.getInt();
             long time = in.getLong();
-            deadlines.put(count, new Due(time, asked + Math.clamp(time - now, -1L, 60_000L) * 1_000_000));
+            deadlines.put(count, asked + Math.clamp(time - now, -1L, 60_000L) * 1_000_000);
         }
         lastWrite = new Write(credential, deadlines);
         return deadlines;
@@ -261,8 +268,8 @@ public final class MailPolicy implements Policy {
         return !holdings.holding(Revocation.idFor(grant.tenant())).isAbsent();
     }
 
-    /** Of a mailbox's own records. Pins take as much as keys do. */
-    private static long upkeepWithPins(Grant grant) {
+    /** Of a mailbox's own records. Picks take as much as keys do. */
+    private static long upkeepWithPicks(Grant grant) {
         return upkeepBytes(grant) + UPKEEP_PER_MAIL * grant.quotaBytes();
     }
 

@@ -97,29 +97,19 @@ final class WriteCombiner {
         return inFlight == 0;
     }
 
-    /**
-     * While the way is congested, a write goes to two hosts, and the third copies it from them. Otherwise new mail, which has a
-     * credential, waits a little for the third, whose receipt saves a second write.
-     */
-    synchronized Patience patience(Duration limit, byte[] credential) {
+    /** While the way is congested, a write goes to two hosts, and the third copies it from them. */
+    synchronized Patience patience(Duration limit) {
         long hedgeAfter = isCongested() ? Math.clamp(roundTrip, SOONEST_HEDGE_NANOS, LATEST_HEDGE_NANOS) : 0;
-        long linger = isCongested() || credential.length == 0 ? 0 : leastRoundTrip / 2;
-        return new Patience(
-                Assurance.CONFIRMED,
-                Assurance.CONFIRMED,
-                limit,
-                Duration.ofNanos(hedgeAfter),
-                Duration.ofNanos(linger));
+        return new Patience(Assurance.CONFIRMED, Assurance.CONFIRMED, limit, Duration.ofNanos(hedgeAfter));
     }
 
     private void send(Request request) {
         awaitTurn(request);
         try {
-            byte[] credential = request.credential.toBytes();
             Receipts receipts = sender.write(
                     request.entries,
-                    credential,
-                    patience(Duration.ofNanos(request.endsAt - request.sentAt), credential));
+                    request.credential.toBytes(),
+                    patience(Duration.ofNanos(request.endsAt - request.sentAt)));
             onEnded(request, clock.getAsLong() - request.endsAt < 0);
             request.receipts.complete(receipts);
         } catch (InterruptedIOException | RuntimeException e) {

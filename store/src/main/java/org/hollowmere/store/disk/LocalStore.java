@@ -49,7 +49,7 @@ public final class LocalStore implements Closeable {
 
     private static LocalStore load(Path file, Format format) throws IOException {
         var beside = new ChunkFiles(file.toAbsolutePath().resolveSibling(""));
-        var table = new RecordTable(Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), format, beside, 0);
+        var table = new RecordTable(Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), format, beside, 0, 0);
         try {
             table.load();
             return new LocalStore(table);

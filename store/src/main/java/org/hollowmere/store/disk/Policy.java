@@ -143,6 +143,11 @@ public interface Policy extends Format {
         return false;
     }
 
+    /** The part of its own file that it holds for the same records, should other files fill the disk. */
+    default long heldReserve() {
+        return 0;
+    }
+
     /** What is left free, so that records can still be erased. */
     default long diskReserve() {
         return 8 << 20;

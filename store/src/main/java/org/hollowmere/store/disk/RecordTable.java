@@ -98,6 +98,7 @@ final class RecordTable implements Holdings, Closeable {
     private final Format format;
     private final ChunkFiles files;
     private final long reserve;
+    private final Ballast ballast;
     private final long log = Platform.current().random().nextLong() | 1;
     private final Map<Tag, Long> accounts = new HashMap<>();
     /** A cache for {@link #bytesIn}. The least recently used makes way. */
@@ -117,14 +118,16 @@ final class RecordTable implements Holdings, Closeable {
     /** As the open transaction began, less what it has stored. */
     private long free;
 
+    private long freeInFile;
     private long journalBytes;
     private boolean hasUnerasedFiles;
 
-    RecordTable(Database database, Format format, ChunkFiles files, long reserve) {
+    RecordTable(Database database, Format format, ChunkFiles files, long reserve, long heldReserve) {
         this.database = database;
         this.format = format;
         this.files = files;
         this.reserve = reserve;
+        ballast = new Ballast(database, heldReserve);
     }
 
     /** Reads the whole file, before anything is written to it, since that can spread damage. */
@@ -137,6 +140,7 @@ final class RecordTable implements Holdings, Closeable {
         provisional = database.first("SELECT bytes FROM label WHERE only = 1", row -> positions(Row.blob(row, 1)))
                 .orElse(List.of());
         database.dropStatistics();
+        ballast.load();
         measureDisk();
     }
 
@@ -162,7 +166,7 @@ final class RecordTable implements Holdings, Closeable {
     }
 
     void transaction(Database.Changes changes) throws IOException {
-        measureDisk();
+        adjustBallast();
         undo.clear();
         unwantedFiles.clear();
         journalBytes = 0;
@@ -175,6 +179,13 @@ final class RecordTable implements Holdings, Closeable {
         }
         for (RecordId id : unwantedFiles) eraseFiles(() -> files.delete(id));
         measureDisk();
+    }
+
+    /** It measures the disk too. */
+    void adjustBallast() throws IOException {
+        long onDisk = files.freeSpace();
+        ballast.adjust(onDisk > 2 * reserve, onDisk <= reserve / 2, this::freePageBytes);
+        measureDisk(onDisk);
     }
 
     /** Whether the open transaction should end, so that its journal fits the disk and others get their turn. */
@@ -193,6 +204,7 @@ final class RecordTable implements Holdings, Closeable {
         count(entry.account(), 1, entry.size());
         measured.computeIfPresent(new Part(entry.box(), entry.kind()), (_, sum) -> sum + entry.size());
         free -= entry.bytes().length;
+        freeInFile -= entry.bytes().length;
         journalBytes += INDEX_BYTES + entry.bytes().length;
     }
 
@@ -364,8 +376,17 @@ final class RecordTable implements Holdings, Closeable {
     }
 
     void measureDisk() throws IOException {
-        long onDisk = files.freeSpace();
-        free = onDisk - reserve + (onDisk > reserve / 2 ? PAGE_BYTES * database.number("PRAGMA freelist_count") : 0);
+        measureDisk(files.freeSpace());
+    }
+
+    private void measureDisk(long onDisk) throws IOException {
+        long inPages = freePageBytes();
+        free = onDisk - reserve + (onDisk > reserve / 2 ? inPages : 0);
+        freeInFile = ballast.room(inPages);
+    }
+
+    private long freePageBytes() throws IOException {
+        return PAGE_BYTES * database.number("PRAGMA freelist_count");
     }
 
     @Override
@@ -445,9 +466,9 @@ final class RecordTable implements Holdings, Closeable {
         return Math.max(0, free);
     }
 
-    /** They may use the reserve, but for the eighth that the journal of a deletion needs. */
+    /** They may use the reserve, but for the eighth that the journal of a deletion needs. Or they may use the ballast. */
     long freeForTombstones() {
-        return free + reserve - reserve / 8;
+        return Math.max(free + reserve - reserve / 8, freeInFile);
     }
 
     @Override

@@ -228,13 +228,14 @@ public final class Shelf implements Closeable {
 
     private void load() throws IOException {
         var opened = new RecordTable(
-                Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), policy, files, policy.diskReserve());
+                Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), policy, files, policy.diskReserve(), policy.heldReserve());
         try {
             opened.load();
             opened.widenCache();
             Optional<Label> found = opened.label();
             label = found.isPresent() ? label.after(found.get()) : label.with(Trust.EMPTY);
             if (!found.equals(Optional.of(label))) opened.save(label);
+            opened.adjustBallast();
             Bulk.reconcile(opened, files);
             policy.onOpened(opened);
             percentFull = policy.percentFull(opened, quota);

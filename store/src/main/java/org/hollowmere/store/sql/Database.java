@@ -74,6 +74,11 @@ public final class Database implements Closeable {
         void writeTo(Database empty) throws IOException;
     }
 
+    @FunctionalInterface
+    private interface JournalChange {
+        void make(FileChannel journal) throws IOException;
+    }
+
     /** Every command here is valid, so a plain error means that the schema or the file's header is not what it was. */
     private static final Set<Integer> SIGNS_OF_DAMAGE = Set.of(
             SQLiteErrorCode.SQLITE_ERROR.code,
@@ -99,6 +104,10 @@ public final class Database implements Closeable {
 
     private boolean erasureFailed;
     private boolean refusesChanges;
+
+    /** An opening leaves the journal as long as it is, until it is known whether that is to be kept. */
+    private long keptJournalBytes = Long.MAX_VALUE;
+
 
     /** At first the files may hold what a killed process, or an earlier version, deleted. */
     private boolean hasDeletedRows = true;
@@ -137,6 +146,7 @@ public final class Database implements Closeable {
             database.checkVersion(version);
             for (String setting : SETTINGS) database.execute(setting);
             database.scrub();
+            database.keptJournalBytes = 0;
             erase(MendedCopy.of(file.toRealPath())); // Only now, since beside a file that fails it may be all there is.
             return database;
         } catch (IOException e) {
@@ -295,6 +305,16 @@ public final class Database implements Closeable {
         execute("PRAGMA cache_size = -" + kib);
     }
 
+    /** Between transactions. From now on the journal keeps so many bytes of the disk, which a short transaction then does not need. */
+    public void keepJournal(int bytes) throws IOException {
+        keptJournalBytes = bytes;
+        Interrupts.deferDuring(() -> withJournal(channel -> {
+            if (channel.size() >= bytes) return;
+            for (channel.position(channel.size()); channel.position() < bytes; ) channel.write(ByteBuffer.allocate(ZEROS));
+            Platform.current().disk().force(channel, journal);
+        }));
+    }
+
     public boolean isInTransaction() {
         return inTransaction;
     }
@@ -428,12 +448,27 @@ public final class Database implements Closeable {
         }
     }
 
+    /** Blocks that are kept are mostly zeros already. */
     private void overwriteJournal() throws IOException {
         if (Files.notExists(journal)) return;
+        withJournal(channel -> {
+            long size = channel.size();
+            var block = ByteBuffer.allocate(ZEROS);
+            var zeros = ByteBuffer.allocate(ZEROS);
+            for (long at = 0; at < size; at += block.limit()) {
+                if (channel.read(block.clear(), at) <= 0) throw new IOException("the journal has shrunk");
+                if (block.flip().equals(zeros.clear().limit(block.limit()))) continue;
+                while (zeros.hasRemaining()) channel.write(zeros, at + zeros.position());
+            }
+            if (size > 0) Platform.current().disk().force(channel, journal);
+            channel.truncate(keptJournalBytes);
+        });
+    }
+
+    private void withJournal(JournalChange change) throws IOException {
         execute("BEGIN IMMEDIATE"); // Without the write lock, it could be the journal of another program's transaction.
-        try (var channel = FileChannel.open(journal, StandardOpenOption.WRITE)) {
-            overwrite(channel, journal);
-            channel.truncate(0);
+        try (var channel = FileChannel.open(journal, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            change.make(channel);
         } finally {
             execute("ROLLBACK");
         }

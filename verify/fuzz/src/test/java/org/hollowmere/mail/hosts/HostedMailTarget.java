@@ -21,7 +21,8 @@ public final class HostedMailTarget implements Target {
         if (entry.kind() == DropFormat.REGISTRATION) Registration.of(entry.bytes());
         if (entry.kind() < MailFormat.RecordType.values().length) {
             MailFormat.grantOf(entry);
-            MailFormat.closingOf(entry);
+            MailFormat.idBeside(entry, Marks.UPGRADED);
+            MailFormat.isMail(entry);
         }
     }
 }
