@@ -28,7 +28,7 @@ public record Continuity(long since, boolean restored, long restoredBy, boolean 
     }
 
     /** The machine's clock may have been far behind at the restore, so {@link #since} alone cannot end the warning. */
-    boolean isNews() {
+    public boolean isNews() {
         long age = restoredBy == UNDATED ? 0 : System.currentTimeMillis() - Math.max(since, restoredBy);
         return restored && age <= WARN_FOR_MILLIS;
     }

@@ -52,7 +52,7 @@ public record Parcel(
     private static final int BYTES_ON_DISK = 8 << 10;
 
     /** @param digest of its key, or empty */
-    record Letter(long seq, byte[] digest, byte[] data) {
+    public record Letter(long seq, byte[] digest, byte[] data) {
         private static Letter read(WireReader in) throws Malformed {
             var it = new Letter(in.i64(), in.bytes(in.u8()), Encoding.longBlob(in, Message.MAX_DATA));
             if (it.digest.length != 0 && it.digest.length != MessageKey.DIGEST_BYTES)
@@ -75,7 +75,7 @@ public record Parcel(
         this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, null, new byte[0]);
     }
 
-    Parcel at(Position other) {
+    public Parcel at(Position other) {
         return new Parcel(other, label, from, storedAt, letters, asker, attempt, header);
     }
 
@@ -88,7 +88,7 @@ public record Parcel(
     }
 
     /** @param previous the parcel before it on its stream, which has had its receipt */
-    Parcel after(Position previous) {
+    public Parcel after(Position previous) {
         return with(new Attempt(0, 0, previous));
     }
 
@@ -98,7 +98,7 @@ public record Parcel(
 
     /** @param isRemote whether hosts keep it */
     public StoredLetter toLetter(boolean isRemote) {
-        long sentAt = storedAt == Import.UNDATED ? 0 : storedAt;
+        long sentAt = isUndated() ? 0 : storedAt;
         return new StoredLetter(
                 position,
                 stream(isRemote),
@@ -175,7 +175,12 @@ public record Parcel(
                 .toList();
     }
 
-    boolean hasReadersLabel() {
+    /** Whether it was converted from a file that had no times. */
+    public boolean isUndated() {
+        return storedAt == Import.UNDATED;
+    }
+
+    public boolean hasReadersLabel() {
         return !StreamLabels.isRouters(label.toString());
     }
 

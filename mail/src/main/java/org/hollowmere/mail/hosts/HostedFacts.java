@@ -186,11 +186,15 @@ final class HostedFacts {
             for (Fact fact : hidden.getOrDefault(at, List.of())) sink.take(fact);
             hidden.remove(at);
             marks.add(at);
-        } else if (at.isMoved() && !marks.contains(at.withNumber(0))) {
-            hidden.computeIfAbsent(at.withNumber(0), _ -> new ArrayList<>()).add(FactFormat.of(item));
-        } else {
-            sink.take(FactFormat.of(item));
+            return;
         }
+        Position move = at.withNumber(0);
+        boolean isHidden = at.isMoved() && !marks.contains(move);
+        // The mark comes last in a log, and a move's facts should not all wait in memory for that.
+        if (isHidden && !hidden.containsKey(move) && records.has(Marks.endOfMove(move))) marks.add(move);
+        if (isHidden && !marks.contains(move))
+            hidden.computeIfAbsent(move, _ -> new ArrayList<>()).add(FactFormat.of(item));
+        else sink.take(FactFormat.of(item));
     }
 
     private long writeUnder(long ballot, List<Entry> facts) throws StorageFailure {

@@ -180,6 +180,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     private long polledAt = Platform.current().nanoTime();
     private long auditedAt = polledAt;
     private long doubtedAt = polledAt;
+    private boolean hasBegun;
     private boolean isClosed;
     private volatile Runnable onNews = () -> {};
     private volatile boolean hasHeardAll;
@@ -205,6 +206,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
                 StorageFailure why = failure;
                 failure = null;
                 if (why != null) throw why;
+                hasBegun = true;
                 parcels.startIfDue();
                 inDrop.startIfDue();
                 if (!parcels.isPending() && !inDrop.isPending()) {
@@ -225,6 +227,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     @Override
     public synchronized void poll() {
+        if (!hasBegun) return; // The scans will have all.
         poll.isDue = true;
         audit.isDue |= watch == null;
         polledAt = Platform.current().nanoTime();

@@ -206,7 +206,9 @@ final class HostedLetters {
                 findings.put(at, open(entry).<Finding>map(Finding.Stored::new).orElse(Missing.NEVER_STORED));
             else if (mayBeLost && (isSure || (ofAll && isAbsent && !at.isInDrop()))) findings.put(at, Missing.LOST);
             else if (isSure) findings.put(at, Missing.NEVER_STORED);
-            else if (i == 0 || receipts.whole(i).standings().size() < 2) findings.put(at, Missing.UNHEARD);
+            else if (receipts.whole(i).standings().size() < 2) findings.put(at, Missing.UNHEARD);
+            else if (i == 0 && !ofAll) throw StorageFailure.congested(); // Two hosts have it, and neither has given it.
+            else findings.remove(at);
         }
     }
 

@@ -3,6 +3,7 @@ package org.hollowmere.mail.hosts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage;
@@ -13,6 +14,7 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
@@ -67,6 +69,31 @@ public final class HostedRecords implements Records {
                 .floor()
                 .map(found -> found.entry().version())
                 .orElse(0L);
+    }
+
+    /** Whether two hosts say that they have it, or one shows it. */
+    boolean has(Name name) throws StorageFailure {
+        return shows(sealer.id(name));
+    }
+
+    /** Those that any host says it has. */
+    List<Name> heldAmong(List<Name> names) throws StorageFailure {
+        Receipts receipts = hosts.check(names.stream().map(sealer::id).toList(), HostCalls.NO_CREDENTIAL, true);
+        return IntStream.range(0, names.size())
+                .filter(i -> !receipts.whole(i).standings().isEmpty())
+                .mapToObj(names::get)
+                .toList();
+    }
+
+    boolean isRevoked() throws StorageFailure {
+        return shows(Revocation.idFor(sealer.tenant()));
+    }
+
+    /** It fails unless two hosts answer. */
+    private boolean shows(RecordId id) throws StorageFailure {
+        Receipts receipts = hosts.check(List.of(id), HostCalls.NO_CREDENTIAL, false);
+        int claims = receipts.whole(0).standings().size();
+        return claims > 1 || (claims == 1 && hosts.getHighest(id).isPresent());
     }
 
     void put(List<Entry> entries) throws StorageFailure {

@@ -84,6 +84,10 @@ public final class MailFormat implements Format {
                     .toBytes();
         }
 
+        byte[] tenant() {
+            return Grant.of(chain, 0).tenant();
+        }
+
         Tag box(Section section) {
             return boxOf(owner, section, RecordType.SEALED);
         }
@@ -175,7 +179,9 @@ public final class MailFormat implements Format {
 
     /** Of a record that has been verified: whether it is a parcel, and so is charged to the tenant's quota. */
     static boolean isMail(Entry entry) {
-        return entry.kind() == RecordType.SEALED.ordinal() && sectionOf(entry) == Section.PARCELS && entry.version() != VOID;
+        return entry.kind() == RecordType.SEALED.ordinal()
+                && sectionOf(entry) == Section.PARCELS
+                && entry.version() != VOID;
     }
 
     /** Of a record that has been verified. */

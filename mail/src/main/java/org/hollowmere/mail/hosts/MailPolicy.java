@@ -99,7 +99,9 @@ public final class MailPolicy implements Policy {
         Position at = MailFormat.positionOf(entry.id());
         try {
             if (at.isMoved() && MailFormat.sectionOf(entry) == Section.MARKS)
-                return latest() - 1000 * at.began() > Marks.MOVE_ENDS_WITHIN_MILLIS ? Admission.refusing(Reason.WRONG_DATE) : upkeep;
+                return latest() - 1000 * at.began() > Marks.MOVE_ENDS_WITHIN_MILLIS
+                        ? Admission.refusing(Reason.WRONG_DATE)
+                        : upkeep;
             if (!MailFormat.isMail(entry)) return upkeep;
             Admission asNewMail = holdings -> forNewMail(entry.size(), grant, holdings);
             if (at.isMoved()) {

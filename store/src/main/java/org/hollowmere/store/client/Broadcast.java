@@ -67,10 +67,6 @@ final class Broadcast<T> {
     /** @param success the hosts at which the request has had its effect */
     Result<T> run(Patience patience, Function<Result<T>, Quorum> success) throws InterruptedIOException {
         Result<T> result = await(patience, success);
-        if (patience.linger().isPositive() && success.apply(result).assurance() == Assurance.CONFIRMED) {
-            Result<T> later = linger(patience.linger());
-            if (success.apply(later).assurance() == Assurance.ALL) result = later;
-        }
         Quorum done = success.apply(result);
         if (done.assurance().isAtLeast(Assurance.CONFIRMED)) {
             done.failures().keySet().forEach(group::onSlowest);
@@ -113,16 +109,6 @@ final class Broadcast<T> {
             Futures.await(
                     answered, Collections.min(List.of(left, timeouts.retry().dividedBy(2))));
         }
-    }
-
-    /** It only waits for the calls that are under way. */
-    private Result<T> linger(Duration limit) throws InterruptedIOException {
-        long startedAt = Platform.current().nanoTime();
-        while (attempts.values().stream().anyMatch(it -> it.call != null) && !Futures.hasPassed(limit, startedAt)) {
-            Futures.await(answered, limit.minus(Futures.since(startedAt)));
-            attempts.forEach(this::collect);
-        }
-        return result(group.hosts());
     }
 
     private boolean isSpared(Address host, List<Address> hosts, Duration hedgeAfter) {

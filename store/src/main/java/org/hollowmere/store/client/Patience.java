@@ -8,13 +8,8 @@ import java.time.Duration;
  *
  * @param hedgeAfter unless this is zero, the host that was slowest last time is asked only if one of the other two fails, or
  *     is this much slower than the other. That spares a full line a third of its load.
- * @param linger for so long after {@code wanted} is reached, it still waits for the other hosts
  */
-public record Patience(Assurance wanted, Assurance enough, Duration limit, Duration hedgeAfter, Duration linger) {
-    public Patience(Assurance wanted, Assurance enough, Duration limit, Duration hedgeAfter) {
-        this(wanted, enough, limit, hedgeAfter, Duration.ZERO);
-    }
-
+public record Patience(Assurance wanted, Assurance enough, Duration limit, Duration hedgeAfter) {
     public Patience(Assurance wanted, Assurance enough, Duration limit) {
         this(wanted, enough, limit, Duration.ZERO);
     }

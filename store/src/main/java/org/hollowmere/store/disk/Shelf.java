@@ -228,7 +228,11 @@ public final class Shelf implements Closeable {
 
     private void load() throws IOException {
         var opened = new RecordTable(
-                Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), policy, files, policy.diskReserve(), policy.heldReserve());
+                Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA),
+                policy,
+                files,
+                policy.diskReserve(),
+                policy.heldReserve());
         try {
             opened.load();
             opened.widenCache();

@@ -108,7 +108,6 @@ public final class Database implements Closeable {
     /** An opening leaves the journal as long as it is, until it is known whether that is to be kept. */
     private long keptJournalBytes = Long.MAX_VALUE;
 
-
     /** At first the files may hold what a killed process, or an earlier version, deleted. */
     private boolean hasDeletedRows = true;
 
@@ -310,7 +309,8 @@ public final class Database implements Closeable {
         keptJournalBytes = bytes;
         Interrupts.deferDuring(() -> withJournal(channel -> {
             if (channel.size() >= bytes) return;
-            for (channel.position(channel.size()); channel.position() < bytes; ) channel.write(ByteBuffer.allocate(ZEROS));
+            for (channel.position(channel.size()); channel.position() < bytes; )
+                channel.write(ByteBuffer.allocate(ZEROS));
             Platform.current().disk().force(channel, journal);
         }));
     }

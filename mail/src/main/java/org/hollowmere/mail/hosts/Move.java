@@ -1,0 +1,215 @@
+package org.hollowmere.mail.hosts;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.MailStorage;
+import org.hollowmere.mail.box.Parcel;
+import org.hollowmere.mail.box.Records;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.Ledger;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.Rows;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Refusal;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a mail file to a mailbox's hosts, while the mailbox is offline. Every record that it uploads has the move's position, and readers
+ * ignore those until the move's mark exists. So a move that fails shows nobody anything. The file notes how far each try has come.
+ */
+public final class Move {
+    /** From then on the file is only ever moved again: nothing is read from it or added to it. */
+    @FunctionalInterface
+    public interface Freezer {
+        void freeze() throws StorageFailure;
+    }
+
+    /** The version of a try's record in the file. */
+    private enum Stage {
+        BEGUN,
+        /** Its upload is whole, and its mark may exist. */
+        FROZEN,
+        /** Its letters are being erased, so it has brought nothing, even if its mark turns up. */
+        ABANDONED,
+        ERASED
+    }
+
+    private final Records file;
+    private final MailStorage mail;
+    private final HostedRecords hosts;
+    private final Supplier<Rows> scratch;
+    private final Map<Position, Stage> tries = new LinkedHashMap<>();
+
+    /** @param mail the same file */
+    public Move(Records file, MailStorage mail, HostedMail to, Supplier<Rows> scratch) {
+        this.file = file;
+        this.mail = mail;
+        this.scratch = scratch;
+        hosts = to.records();
+    }
+
+    /** It can be repeated, wherever it was cut short. Once it returns, the file can be deleted. */
+    public void run(Freezer freezer) throws StorageFailure {
+        file.forEachPage(Section.MARKS, items -> {
+            for (Item item : items) tries.put(item.name().position(), Stage.values()[Math.clamp(item.version(), 0, 3)]);
+        });
+        for (Position earlier : List.copyOf(tries.keySet())) {
+            Stage stage = tries.get(earlier);
+            if (stage == Stage.FROZEN) {
+                freezer.freeze();
+                if (end(earlier)) return;
+            }
+            // This file may be a copy that was made during a move which has ended since.
+            if (stage != Stage.ERASED && (stage != Stage.BEGUN || !hosts.has(Marks.endOfMove(earlier))))
+                abandon(earlier);
+        }
+        if (hosts.isRevoked()) throw HostCalls.failure(Refusal.Reason.NOT_ALLOWED);
+        Position move = Position.ofMove(
+                hosts.hosts.networkTime() / 1000, Platform.current().random().nextLong());
+        note(move, Stage.BEGUN);
+        try (var known = new MovedMail(scratch.get());
+                Rows facts = scratch.get()) {
+            known.load(
+                    hosts,
+                    tries.keySet().stream()
+                            .filter(it -> tries.get(it) == Stage.ERASED)
+                            .toList());
+            upload(move, known, facts);
+        } catch (StorageFailure e) {
+            if (e.isRefusal()) tryToAbandon(move);
+            throw e;
+        }
+        note(move, Stage.FROZEN);
+        freezer.freeze();
+        if (!end(move)) throw StorageFailure.congested();
+    }
+
+    /** After {@link #run} has failed: whether the hosts may show the file's mail, so that it must not be used again. */
+    public boolean mayHaveEnded() {
+        return tries.containsValue(Stage.FROZEN);
+    }
+
+    /** False if the hosts may no longer have its letters: it is too old, or they have had a break since. */
+    private boolean end(Position move) throws StorageFailure {
+        Name mark = Marks.endOfMove(move);
+        hosts.hosts.probe();
+        if (hosts.hosts.unbrokenSince() >= 1000 * move.began() && !hosts.has(mark)) return false;
+        try {
+            hosts.write(List.of(new Item(mark, 0, new byte[0])));
+            return true;
+        } catch (StorageFailure e) {
+            if (e.kind() != StorageFailure.Kind.LATE) throw e;
+            return false;
+        }
+    }
+
+    private void upload(Position move, MovedMail known, Rows rows) throws StorageFailure {
+        var numbers = new AtomicLong();
+        Supplier<Position> next = () -> move.withNumber(numbers.incrementAndGet());
+        var ledger = new Ledger(mail, rows, true, Platform.current().random(), _ -> {});
+        ledger.list(false);
+        var parcels = new AtomicLong();
+        file.forEachPage(Section.PARCELS, items -> {
+            var records = new ArrayList<Item>();
+            for (Item item : items) {
+                Parcel whole = parsed(() -> Parcel.of(item));
+                StoredLetter letter = whole.toLetter(false);
+                List<Fact> derived = ledger.meet(letter);
+                Parcel parcel = known.without(whole).orElse(null);
+                if (parcel == null) continue;
+                Position at = move.withNumber(parcels.incrementAndGet());
+                records.add(
+                        parcel.at(at).after(known.follow(letter.stream(), at)).toItem());
+                for (Fact fact : derived) records.add(FactFormat.toItem(about(at, fact), next));
+                known.onMoving(parcel);
+            }
+            hosts.write(records);
+            hosts.write(known.takeFingerprints(next));
+        });
+        for (Section section : List.of(Section.LABELS, Section.ACKS, Section.DONE)) {
+            file.forEachPage(section, items -> {
+                var records = new ArrayList<Item>();
+                for (Item item : items)
+                    records.add(FactFormat.toItem(about(move, parsed(() -> FactFormat.of(item))), next));
+                hosts.write(records);
+            });
+        }
+        // A torn copy may lack mail that is unread.
+        if (!mail.continuity().restored())
+            file.forEachPage(Section.OWN, items -> hosts.write(List.of(MovedMail.reaches(items, next.get()))));
+        // The reader of a file that has moved before may have acknowledged whatever else this one has.
+        if (mail.continuity().isNews() || (known.hasHadMove() && parcels.get() > 0))
+            hosts.write(List.of(new Item(Marks.RESTORED, hosts.hosts.networkTime(), new byte[0])));
+    }
+
+    private static Fact about(Position letter, Fact fact) {
+        return switch (fact) {
+            case Fact.Pick it -> new Fact.Pick(letter, it.stream(), it.ballot(), it.count(), it.copies());
+            case Fact.Skip it -> new Fact.Skip(letter, it.stream(), it.ranges());
+            case Fact.Label it -> new Fact.Label(letter, it.label(), it.stream(), it.last(), it.at(), it.after());
+            default -> fact;
+        };
+    }
+
+    private void tryToAbandon(Position move) {
+        try {
+            abandon(move);
+        } catch (StorageFailure e) {
+            LoggerFactory.getLogger("mail")
+                    .warn("Mail that could not move uses the token's quota until the next move. {}", e.getMessage());
+        }
+    }
+
+    /** The newest letters go first, so that what is left has no gap, and is found again. */
+    private void abandon(Position move) throws StorageFailure {
+        note(move, Stage.ABANDONED);
+        var held = new ArrayList<Name>();
+        for (long from = 1;
+                from == 1 || held.size() > 0 && held.getLast().position().equals(move.withNumber(from - 1));
+                from += Entry.MAX_BATCH) {
+            held.addAll(hosts.heldAmong(LongStream.range(from, from + Entry.MAX_BATCH)
+                    .mapToObj(number -> new Name(Section.PARCELS, move.withNumber(number)))
+                    .toList()));
+        }
+        hosts.erase(held.reversed());
+        hosts.forEachPage(
+                Section.MOVED,
+                items -> hosts.erase(items.stream()
+                        .map(Item::name)
+                        .filter(it -> it.position().withNumber(0).equals(move))
+                        .toList()));
+        note(move, Stage.ERASED);
+    }
+
+    private void note(Position move, Stage stage) throws StorageFailure {
+        if (stage == Stage.FROZEN) tries.put(move, stage); // A write that fails may have taken effect.
+        file.write(List.of(new Item(Marks.endOfMove(move), stage.ordinal(), new byte[0])));
+        tries.put(move, stage);
+    }
+
+    @FunctionalInterface
+    private interface Parser<T> {
+        T parse() throws Malformed;
+    }
+
+    private static <T> T parsed(Parser<T> parser) throws StorageFailure {
+        try {
+            return parser.parse();
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
+        }
+    }
+}
