@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.drops.MailModel.Mail;
 import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.mail.Placement;
 import org.hollowmere.mail.box.Position;
 import org.hollowmere.mail.drop.DropAddress;
@@ -21,9 +24,13 @@ import org.hollowmere.store.wire.Suite;
 /**
  * One mailbox at up to three routers. It may begin with one copy, and move. It has mail by address and by drop, resends, little
  * credit, acks at any router, labels that collide, deleting, a full or revoked token, full disks, expiry, and faults at routers and hosts.
+ * It uses only what applications and senders do, so one release can {@linkplain #begin begin} it, and a later one end it.
  */
 final class DrawnMailStory {
     private static final int STEPS = 150;
+
+    /** Each drop's stream is used for so many steps. */
+    private static final int STEPS_PER_STREAM = 20;
 
     private static final List<Integer> SIZES = List.of(10_000, 50_000, 50_000, 400_000);
 
@@ -42,14 +49,17 @@ final class DrawnMailStory {
     private final List<Mail> keyed = new ArrayList<>();
     private final List<Runnable> cures = new ArrayList<>();
     private final Map<World.Host, SimDisk.Image> oldDisks = new HashMap<>();
+    private Mischief mischief;
     private Token token;
+    private int step;
     private boolean isRevoked;
     private int names;
 
     DrawnMailStory(World world) throws Exception {
         this.world = world;
         random = world.random;
-        model = new MailModel(world);
+        model = new MailModel(world::now);
+        mischief = Mischief.none(world, model);
         token = world.token(oneIn(4) ? 1 << 18 : 1 << 30);
         var founder = new Owner(world, token);
         drop = founder.goAway();
@@ -63,6 +73,63 @@ final class DrawnMailStory {
         world.await("the mailbox", routers.getFirst()::isIdle);
     }
 
+    /** Goes on from where {@link #begin} has left off, with every router started anew. */
+    DrawnMailStory(World world, Handover handover) throws Exception {
+        this.world = world;
+        random = world.random;
+        model = MailHistory.replay(handover.text("history"), world::now);
+        model.log("the upgrade");
+        mischief = Mischief.none(world, model);
+        token = Token.parse(handover.text("token"));
+        drop = DropAddress.parse(handover.text("drop"));
+        keys = new Seed(HexFormat.of().parseHex(handover.text("owner")));
+        sender = new Sender(world, new Seed(HexFormat.of().parseHex(handover.text("sender"))));
+        hasHostFaults = oneIn(2);
+        hasFullDisks = oneIn(4);
+        takesWeeks = Boolean.parseBoolean(handover.text("weeks"));
+        isRevoked = Boolean.parseBoolean(handover.text("revoked"));
+        names = (int) handover.number("names");
+        step = Math.ceilDiv((int) handover.number("step"), STEPS_PER_STREAM) * STEPS_PER_STREAM;
+        model.copies().stream()
+                .map(it -> it.mail)
+                .filter(it -> !it.key.isEmpty())
+                .distinct()
+                .forEach(keyed::add);
+        for (int i = 0; i < handover.number("routers"); i++) {
+            SimMachine machine = world.newMachine();
+            handover.restoreDisk("router-" + i, machine.disk());
+            routers.add(new MailRouter(world, model, keys, machine));
+        }
+    }
+
+    /** With a lying host in a third of the stories, and wrong clocks in half. */
+    DrawnMailStory hostile() {
+        mischief = Mischief.any(world, model);
+        return this;
+    }
+
+    /** Takes some of the steps, and kills every machine, whatever it is doing. */
+    Handover begin() throws Exception {
+        mischief = Mischief.ofClocks(world, model);
+        stepUpTo(random.nextInt(STEPS / 5, STEPS * 4 / 5));
+        routers.forEach(MailRouter::kill);
+        sender.machine.kill();
+        Handover handover = world.leave();
+        for (int i = 0; i < routers.size(); i++)
+            handover.putDisk("router-" + i, routers.get(i).machine.disk());
+        handover.put("routers", routers.size());
+        handover.put("history", model.history());
+        handover.put("token", token.revealText());
+        handover.put("drop", drop.revealText());
+        handover.put("owner", HexFormat.of().formatHex(keys.reveal()));
+        handover.put("sender", HexFormat.of().formatHex(sender.keys.reveal()));
+        handover.put("weeks", takesWeeks);
+        handover.put("revoked", isRevoked);
+        handover.put("names", names);
+        handover.put("step", step);
+        return handover;
+    }
+
     /** With one size of long message, and only deletions that follow all acks and have no {@code open} behind them. */
     DrawnMailStory plain() {
         isPlain = true;
@@ -71,10 +138,10 @@ final class DrawnMailStory {
 
     /** Returns how many messages were shown. */
     int tell() throws Exception {
-        for (int step = 0; step < STEPS; step++) {
-            step(step);
-            world.sleep(oneIn(40) ? random.nextInt(70) : 3 * random.nextDouble());
-        }
+        stepUpTo(STEPS);
+        heal();
+        if (mischief.hasLiar()) readBesideTheLiar();
+        mischief.end();
         heal();
         world.awaitAllServing();
         sender.awaitOutcomes();
@@ -89,7 +156,33 @@ final class DrawnMailStory {
         return model.connections.stream().mapToInt(it -> it.shown.size()).sum();
     }
 
-    private void step(int step) throws Exception {
+    private void stepUpTo(int end) throws Exception {
+        for (; step < end; step++) {
+            mischief.step(Stream.concat(routers.stream().map(it -> it.machine), Stream.of(sender.machine))
+                    .toList());
+            step();
+            world.sleep(oneIn(40) ? random.nextInt(70) : 3 * random.nextDouble());
+        }
+    }
+
+    /** Once all three hosts are heard, a liar hides nothing. Beside a full host it can still refuse what keys need written. */
+    private void readBesideTheLiar() throws Exception {
+        mischief.denyAll();
+        sender.awaitOutcomes();
+        world.sleep(70);
+        if (routers.getFirst().hasFile() || !world.hosts.stream().allMatch(World.Host::serves)) return;
+        for (MailRouter each : routers) each.kill();
+        var router = new MailRouter(world, model, keys);
+        if (router.tryToOpen(token)) {
+            MailModel.Connection reader = router.readOn();
+            for (MailModel.Copy copy : model.copies())
+                if (!mischief.hasFullHost() || (copy.isPlainLetter() && !takesWeeks)) reader.checkHasSeen(copy);
+        }
+        router.kill();
+        routers.forEach(MailRouter::restart);
+    }
+
+    private void step() throws Exception {
         // Until its file has moved, any other router would have another mailbox.
         int index = routers.getFirst().hasFile() ? 0 : random.nextInt(routers.size());
         MailRouter router = routers.get(index);
@@ -99,7 +192,8 @@ final class DrawnMailStory {
             case 0, 1, 2 -> sendByAddress(router);
             case 3, 4 -> {
                 if (takesWeeks && router.hasFile()) return; // A file keeps no key for the sake of a drop.
-                for (int count = random.nextInt(1, 4); count > 0; count--) sendByDrop("drop" + step / 20, drawMail());
+                for (int count = random.nextInt(1, 4); count > 0; count--)
+                    sendByDrop("drop" + step / STEPS_PER_STREAM, drawMail());
             }
             case 5, 6, 7 -> router.grant(oneIn(2) ? 1000 : random.nextInt(1, 4));
             case 8, 9, 10, 11 -> acknowledgeSome(router);
@@ -128,7 +222,7 @@ final class DrawnMailStory {
             if (oneIn(2)) router.delete(!isPlain && oneIn(2) ? new Placement.Hosts(token) : null);
         } else if (oneIn(4) && !router.hasFile()) {
             router.restart();
-            router.machine.kill();
+            router.kill();
             routers.set(index, new MailRouter(world, model, keys));
         } else if (oneIn(30)) {
             model.log("revoking");
@@ -157,8 +251,13 @@ final class DrawnMailStory {
     private Sender.Sent sendByDrop(String label, Mail mail) throws Exception {
         Sender.Sent sent = sender.send(label, drop, 0, mail.key);
         MailModel.Copy copy = model.onSent(sent.text, mail);
-        copy.expiresAt = DropFormat.until(Position.inDrop(world.now() / 1000, 0, 0));
-        sent.onStored = () -> model.onStored(copy, sent.until);
+        long sentAt = world.now() + sender.machine.networkTimeError().toMillis();
+        model.onQueued(copy, label, DropFormat.until(Position.inDrop(sentAt / 1000, 0, 0)));
+        sent.onOutcome = () -> {
+            if (sent.outcome.equals("stored")) model.onStored(copy, sent.until);
+            else if (sent.outcome.startsWith("unknown")) model.log(sent.text + " is " + sent.outcome);
+            else model.onNotDelivered(copy);
+        };
         return sent;
     }
 
@@ -186,14 +285,15 @@ final class DrawnMailStory {
                 cures.add(world.cut(host.machine, other -> (mask >> other.name().hashCode() & 1) == 0));
             }
             case 4 -> {
-                // Two disks at once would be a double fault.
-                if (!world.hosts.stream().allMatch(World.Host::serves)) return;
+                // Two disks at once would be a double fault, and so would one beside a liar.
+                if (mischief.hasLiar() || !world.hosts.stream().allMatch(World.Host::serves)) return;
                 host.machine.kill();
                 host.machine.disk().restore(oldDisks.getOrDefault(host, SimDisk.Image.EMPTY));
             }
             case 5 -> router.machine.setPaused(true);
             case 6 -> {
                 if (!hasFullDisks) return;
+                model.excuse(MailModel.Excuse.FULL_DISK);
                 long free = pick(List.of(0L, 9L << 20, 11L << 20));
                 for (World.Host each : world.hosts)
                     if (!oneIn(4)) each.machine.disk().setFreeSpace(free);

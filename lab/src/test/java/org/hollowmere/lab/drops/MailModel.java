@@ -1,35 +1,56 @@
 package org.hollowmere.lab.drops;
 
-import java.nio.charset.StandardCharsets;
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import org.hollowmere.mail.box.StorageFailure;
-import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.mail.box.StreamLabels;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
-/** What docs/application-socket.md says of a mailbox, judged only by what its senders and readers are told. */
+/**
+ * What docs/application-socket.md says of a mailbox, judged only by what its senders and readers are told. It knows nothing of the
+ * code. Each event is also a line of its history, from which {@link MailHistory} can bring another model to the same state.
+ */
 final class MailModel {
     static final long KEY_MILLIS = Duration.ofDays(7).toMillis();
+    static final long NEVER = Long.MAX_VALUE;
 
     private static final long KEY_OUTLASTS_LETTER_MILLIS = Duration.ofDays(1).toMillis();
-    private static final long NEVER = Long.MAX_VALUE;
+    private static final long CLOCKS_DIFFER_MILLIS = 10_000;
+    private static final Pattern ROUTERS_LABEL = Pattern.compile("in-[0-9a-f]{16}");
+
+    enum Reply {
+        DONE,
+        /** It may have taken effect. */
+        FAILED,
+        /** It has had none. */
+        REFUSED
+    }
+
+    /** From the first of these on, the page promises less. */
+    enum Excuse {
+        /** While the honest signer is unheard, a liar can have mail repeated or renamed. */
+        LIAR,
+        /** A failed letter may then be shown from one host, and be gone later. */
+        FULL_DISK
+    }
 
     /** A message with all its resends. */
     static final class Mail {
         final String key;
         final long firstSentAt;
 
-        /** Its key was deleted with the mailbox. */
-        boolean isForgotten;
+        private final List<Copy> copies = new ArrayList<>();
+        private final List<Showing> showings = new ArrayList<>();
 
-        long shownAt = NEVER;
-        long acknowledgedAt = NEVER;
+        /** Its key was deleted with the mailbox. */
+        private boolean isForgotten;
+
+        private long acknowledgedAt = NEVER;
 
         Mail(String key, long firstSentAt) {
             this.key = key;
@@ -45,18 +66,32 @@ final class MailModel {
         /** As its receipt says, or 0. */
         long storedUntil;
 
-        long expiresAt = NEVER;
+        private long expiresAt = NEVER;
+        private boolean isRefused;
 
-        /** Those before it on its stream to the mailbox's address. */
-        List<Copy> before = List.of();
+        /** All that its sender has put on its stream. */
+        private List<Copy> stream = List.of(this);
 
         Copy(String text, Mail mail) {
             this.text = text;
             this.mail = mail;
         }
+
+        private List<Copy> before() {
+            return stream.subList(0, stream.indexOf(this));
+        }
+
+        /** Whether it needs nothing of the hosts but its own record: it is by drop, and no key is on its stream so far. */
+        boolean isPlainLetter() {
+            return expiresAt != NEVER && mail.key.isEmpty() && before().stream().allMatch(it -> it.mail.key.isEmpty());
+        }
     }
 
-    record Showing(Connection connection, String stream, long seq, Copy copy, long at) {}
+    record Showing(Connection connection, String stream, long seq, Copy copy, boolean gap, long at) {
+        private boolean isUnderRoutersLabel() {
+            return ROUTERS_LABEL.matcher(stream).matches();
+        }
+    }
 
     /** A stream that a reader has opened. */
     private record Question(Connection asker, String label, List<Copy> answers) {}
@@ -64,10 +99,10 @@ final class MailModel {
     final class Connection {
         final List<Showing> shown = new ArrayList<>();
 
+        private final int number = connections.size();
         private final String router;
         private final long openedAt = ++clock;
-
-        private final long openedAtMillis = world.now();
+        private final long openedAtMillis = now.getAsLong();
 
         /** A mailbox that has been deleted remembers no labels. */
         private boolean mayBeForgotten;
@@ -76,19 +111,15 @@ final class MailModel {
             this.router = router;
         }
 
-        void onShown(StoredMessage message, boolean again) {
-            String text = new String(message.data(), StandardCharsets.US_ASCII).trim();
-            Copy copy = Objects.requireNonNull(byText.get(text));
+        void onShown(String text, String label, long seq, boolean again, boolean gap) {
+            record("shown", number, text, label, seq, again ? "again" : "new", gap ? "gap" : "-");
+            Copy copy = copy(text);
             Mail mail = copy.mail;
-            log(this + " is shown " + text + " " + mail.key + " as " + message.stream() + "/" + message.seq());
-            for (Showing before : shown)
-                check(!before.stream.equals(message.stream()) || before.seq < message.seq(), "out of order", text);
-            for (Copy earlier : copy.before) {
-                boolean isDue = earlier.mail.key.isEmpty() && acks.stream().noneMatch(it -> it.mayName(earlier.mail));
-                check(!isDue || shown.stream().anyMatch(it -> it.copy == earlier), "skipped", earlier.text);
-            }
+            var showing = new Showing(this, label, seq, copy, gap, ++clock);
+            check(!copy.isRefused, "shown though not delivered", text);
+            checkOrder(showing);
             for (Question it : questions) {
-                boolean hasLabel = it.asker.equals(this) && it.label.equals(message.stream());
+                boolean hasLabel = it.asker.equals(this) && it.label.equals(label);
                 check(!hasLabel || it.answers.contains(copy), "under another's label", text);
                 check(
                         hasLabel || !it.asker.equals(this) || !it.answers.contains(copy) || !mail.key.isEmpty(),
@@ -96,18 +127,62 @@ final class MailModel {
                         text);
             }
             if (!mayBeForgotten(mail)) {
-                check(shown.stream().noneMatch(it -> it.copy.mail == mail), "shown twice", text);
-                check(mail.acknowledgedAt > openedAt, "shown after its ack", text);
-                check(again || mail.shownAt > openedAt, "not marked again", text);
+                check(mail.showings.stream().noneMatch(it -> it.connection.equals(this)), "shown twice", text);
+                check(again || mail.showings.stream().allMatch(it -> it.at > openedAt), "not marked again", text);
+                if (!excuses.contains(Excuse.LIAR)) checkSteady(showing);
             }
-            mail.shownAt = Math.min(mail.shownAt, ++clock);
-            shown.add(new Showing(this, message.stream(), message.seq(), copy, clock));
+            mail.showings.add(showing);
+            shown.add(showing);
         }
 
-        void onAsked(String label, List<Copy> answers) {
-            log(this + " asks under " + label);
-            questions.add(new Question(this, label, answers));
-            for (Ack ack : acks) if (!ack.isDone) ack.consider(questions.getLast());
+        private void checkOrder(Showing next) {
+            Copy copy = next.copy;
+            for (Showing before : shown)
+                check(!before.stream.equals(next.stream) || before.seq < next.seq, "out of order", copy.text);
+            for (Copy earlier : copy.before()) {
+                if (!earlier.mail.key.isEmpty()
+                        || earlier.mail.showings.stream().anyMatch(it -> it.connection.equals(this))
+                        || acks.stream().anyMatch(it -> it.mayName(earlier.mail))) continue;
+                // A keyed message may be shown alone, and then says nothing of its stream.
+                boolean isTold = next.gap || !copy.mail.key.isEmpty() || mayKnowOfGapAfter(earlier);
+                check(hasExpired(earlier) && isTold, "skipped", earlier.text);
+            }
+        }
+
+        private boolean mayKnowOfGapAfter(Copy expired) {
+            return shown.stream().anyMatch(it -> it.gap && it.copy.before().contains(expired))
+                    || acks.stream().anyMatch(it -> it.upTo.copy.before().contains(expired));
+        }
+
+        private void checkSteady(Showing next) {
+            Copy copy = next.copy;
+            Mail mail = copy.mail;
+            check(mail.acknowledgedAt > openedAt, "shown after its ack", copy.text);
+            check(
+                    !next.gap
+                            || copy.before().stream()
+                                    .anyMatch(it -> it.storedUntil == 0 || (hasExpired(it) && !wasPassed(it))),
+                    "false gap",
+                    copy.text);
+            if (mail.copies.stream().anyMatch(it -> hasExpired(it) || mayBeLone(it))) return;
+            for (Showing first : mail.showings) {
+                boolean isSame = first.stream.equals(next.stream) || isLabelInDoubt(copy);
+                check(first.copy == copy && first.seq == next.seq && isSame, "renamed", copy.text);
+            }
+        }
+
+        /** Whether an ack of it, or of a later message without a key, had its reply before this connection came. */
+        private boolean wasPassed(Copy copy) {
+            return acks.stream()
+                    .anyMatch(it -> it.doneAt < openedAt
+                            && it.upTo.copy.mail.key.isEmpty()
+                            && (it.upTo.copy == copy || it.upTo.copy.before().contains(copy)));
+        }
+
+        void onAsked(String label, String stream) {
+            record("asks", number, label, stream);
+            questions.add(new Question(this, label, stream(stream)));
+            for (Ack ack : acks) if (ack.doneAt == NEVER) ack.consider(questions.getLast());
         }
 
         /**
@@ -115,26 +190,32 @@ final class MailModel {
          * once are shown a label, an ack on either is for its own showing.
          */
         boolean canMean(Showing other) {
-            if (equals(other.connection) || StreamLabels.isRouters(other.stream)) return true;
+            if (equals(other.connection) || other.isUnderRoutersLabel()) return true;
             return questions.stream().noneMatch(it -> it.asker.equals(this) && it.label.equals(other.stream))
                     && (other.connection.shown.stream()
                                     .anyMatch(it -> it.stream.equals(other.stream) && it.at < openedAt)
                             || shown.stream().noneMatch(it -> it.stream.equals(other.stream)));
         }
 
+        Ack onAck(Showing upTo) {
+            record("acks", number, upTo.connection.number, upTo.copy.text, upTo.stream, upTo.seq);
+            return new Ack(upTo, this);
+        }
+
         void checkHasSeenAll() {
-            for (Copy copy : byText.values()) {
-                check(!isOwed(copy) || shown.stream().anyMatch(it -> it.copy.mail == copy.mail), "lost", copy.text);
-            }
+            byText.values().forEach(this::checkHasSeen);
+        }
+
+        void checkHasSeen(Copy copy) {
+            check(
+                    !isOwed(copy) || copy.mail.showings.stream().anyMatch(it -> it.connection.equals(this)),
+                    "lost",
+                    copy.text);
         }
 
         @Override
         public String toString() {
-            return router + "#" + openedAt;
-        }
-
-        private List<Mail> upTo(Showing last) {
-            return showingsUpTo(last).stream().map(it -> it.copy.mail).toList();
+            return "connection " + number + " at " + router;
         }
 
         private List<Showing> showingsUpTo(Showing last) {
@@ -146,138 +227,223 @@ final class MailModel {
 
     /** It means what its reader was shown of that stream, on the connection of the showing and on its own. */
     final class Ack {
+        private final int number = sentAcks.size();
         private final Showing upTo;
         private final Connection on;
-
         private final List<Question> successors = new ArrayList<>();
-        private boolean isDone;
         private final List<Mail> meant = new ArrayList<>();
+        private long doneAt = NEVER;
 
-        Ack(Showing upTo, Connection on) {
+        private Ack(Showing upTo, Connection on) {
             this.upTo = upTo;
             this.on = on;
-            log(this + " is sent");
             acks.add(this);
-            meant.addAll(upTo.connection.upTo(upTo));
-            if (StreamLabels.isRouters(upTo.stream)) meant.addAll(on.upTo(upTo));
+            sentAcks.add(this);
+            upTo.connection.showingsUpTo(upTo).forEach(it -> meant.add(it.copy.mail));
+            if (upTo.isUnderRoutersLabel()) on.showingsUpTo(upTo).forEach(it -> meant.add(it.copy.mail));
             questions.forEach(this::consider);
+        }
+
+        void onAnswered(Reply reply) {
+            record("answered", number, reply, upTo.copy.text);
+            if (reply == Reply.DONE) {
+                doneAt = ++clock;
+                for (Showing it : upTo.connection.showingsUpTo(upTo)) {
+                    // One that has gone unacknowledged is replaced by its resend. Its own ack counts while its key
+                    // lasts.
+                    boolean mayBeReplaced = it.equals(upTo)
+                            ? it.copy.expiresAt <= now.getAsLong() - KEY_OUTLASTS_LETTER_MILLIS + CLOCKS_DIFFER_MILLIS
+                            : hasExpired(it.copy) || (mayBeLone(it.copy) && it.copy.mail.copies.size() > 1);
+                    if (!mayBeReplaced) it.copy.mail.acknowledgedAt = Math.min(it.copy.mail.acknowledgedAt, doneAt);
+                }
+            } else if (reply == Reply.REFUSED) {
+                boolean mayBeAmbiguous = usesOf(upTo.stream) > 1 || excuses.contains(Excuse.LIAR);
+                check(mayBeAmbiguous && !on.equals(upTo.connection), "refused", "the ack of " + upTo.copy.text);
+                acks.remove(this);
+            }
         }
 
         private void consider(Question question) {
             if (mayHaveTakenLabel(question)) successors.add(question);
         }
 
-        boolean mayName(Mail mail) {
+        private boolean mayName(Mail mail) {
             return meant.contains(mail)
                     || successors.stream()
                             .flatMap(it -> it.answers.stream().limit(upTo.seq + 1))
                             .anyMatch(it -> it.mail == mail);
         }
 
-        void onAnswered(@Nullable Exception failure) {
-            log(this + (failure == null ? " is done" : " fails: " + failure));
-            if (failure == null) {
-                isDone = true;
-                for (Showing it : upTo.connection.showingsUpTo(upTo)) {
-                    // One that has expired unacknowledged is replaced by its resend. Its own ack counts while its key
-                    // lasts.
-                    if (it.copy.expiresAt <= world.now() - (it.equals(upTo) ? KEY_OUTLASTS_LETTER_MILLIS : 0)) continue;
-                    it.copy.mail.acknowledgedAt = Math.min(it.copy.mail.acknowledgedAt, ++clock);
-                }
-            } else if (!(failure instanceof StorageFailure)) {
-                long uses = questions.stream()
-                        .filter(it -> it.label.equals(upTo.stream))
-                        .count();
-                check(uses > 1 && !on.equals(upTo.connection), "refused", toString());
-                acks.remove(this);
-            }
-        }
-
-        @Override
-        public String toString() {
-            return on + "'s ack of " + upTo.stream + "/" + upTo.seq + " from " + upTo.connection;
-        }
-
         /** A label is remembered for seven days, and until the mailbox is deleted. */
         private boolean mayHaveTakenLabel(Question later) {
             Connection first = upTo.connection;
             if (!later.label.equals(upTo.stream) || on.equals(first)) return false;
-            return first.mayBeForgotten || !deletions.isEmpty() || world.now() - first.openedAtMillis > KEY_MILLIS;
+            return first.mayBeForgotten || !deletions.isEmpty() || now.getAsLong() - first.openedAtMillis > KEY_MILLIS;
         }
     }
 
     /** A request to delete the mailbox, which erases its keys unless it is refused as not empty. */
     final class Deletion {
-        private final BooleanSupplier isAtWork;
+        private final int number = sentDeletions.size();
+        private final String router;
+        private final boolean hasDrop;
+        private boolean isKilled;
 
         private final List<Copy> stored =
                 byText.values().stream().filter(it -> it.storedUntil > 0).toList();
 
-        Deletion(BooleanSupplier isAtWork) {
-            this.isAtWork = isAtWork;
+        private Deletion(String router, boolean hasDrop) {
+            this.router = router;
+            this.hasDrop = hasDrop;
             deletions.add(this);
+            sentDeletions.add(this);
         }
 
-        void onDone(boolean hasDrop) {
-            for (Copy copy : stored)
+        void onAnswered(Reply reply) {
+            record("deleted", number, reply);
+            for (Copy copy : reply == Reply.DONE ? stored : List.<Copy>of())
                 check(!isOwed(copy) || (!hasDrop && copy.expiresAt != NEVER), "deleted with its mail", copy.text);
-            onEnded(true);
+            end(reply != Reply.REFUSED);
         }
 
-        void onEnded(boolean mayHaveErased) {
+        private void end(boolean mayHaveErased) {
             if (!deletions.remove(this) || !mayHaveErased) return;
-            log("the keys may be erased");
             connections.forEach(it -> it.mayBeForgotten = true);
             byText.values().forEach(copy -> copy.mail.isForgotten |= !copy.mail.key.isEmpty());
         }
     }
 
     final List<Connection> connections = new ArrayList<>();
+    final List<Ack> sentAcks = new ArrayList<>();
+    final List<Deletion> sentDeletions = new ArrayList<>();
 
-    private final World world;
+    private final LongSupplier now;
     private final Map<String, Copy> byText = new LinkedHashMap<>();
+    private final Map<String, List<Copy>> streams = new HashMap<>();
     private final List<Question> questions = new ArrayList<>();
+
+    /** Without those that were refused. */
     private final List<Ack> acks = new ArrayList<>();
+
+    /** Those that may be at work. */
     private final List<Deletion> deletions = new ArrayList<>();
+
+    private final List<Excuse> excuses = new ArrayList<>();
     private final StringBuilder history = new StringBuilder();
     private long clock;
 
-    MailModel(World world) {
-        this.world = world;
+    /** @param now the true time, in Unix milliseconds */
+    MailModel(LongSupplier now) {
+        this.now = now;
     }
 
     Connection connect(String router) {
+        record("connects", router, connections.size());
         connections.add(new Connection(router));
-        log(connections.getLast() + " connects");
         return connections.getLast();
     }
 
     Copy onSent(String text, Mail mail) {
-        for (Deletion it : List.copyOf(deletions)) if (!it.isAtWork.getAsBoolean()) it.onEnded(true);
-        log("sent " + text + " " + mail.key);
+        for (Deletion it : List.copyOf(deletions)) if (it.isKilled) it.end(true);
+        record("sent", text, mail.key.isEmpty() ? "-" : mail.key);
         var copy = new Copy(text, mail);
+        mail.copies.add(copy);
         byText.put(text, copy);
         return copy;
     }
 
-    void onStored(Copy copy, long until) {
-        log(copy.text + " is stored");
-        copy.storedUntil = until;
+    /** A name that no stream has had. */
+    String newStream() {
+        return "s" + history.length();
     }
 
+    /** @param expiresAt {@link #NEVER} unless it goes by drop */
+    void onQueued(Copy copy, String stream, long expiresAt) {
+        record("queued", copy.text, stream, stream(stream).size(), expiresAt);
+        copy.stream = stream(stream);
+        copy.stream.add(copy);
+        copy.expiresAt = expiresAt;
+    }
+
+    void onStored(Copy copy, long until) {
+        record("stored", copy.text, until);
+        copy.storedUntil = copy.expiresAt = until;
+    }
+
+    void onNotDelivered(Copy copy) {
+        record("refused", copy.text);
+        check(copy.mail.showings.stream().noneMatch(it -> it.copy == copy), "shown though not delivered", copy.text);
+        copy.isRefused = true;
+    }
+
+    Deletion onDeleting(String router, boolean hasDrop) {
+        record("deleting", router, hasDrop);
+        return new Deletion(router, hasDrop);
+    }
+
+    void onKilled(String router) {
+        record("killed", router);
+        for (Deletion it : deletions) it.isKilled |= it.router.equals(router);
+    }
+
+    void excuse(Excuse excuse) {
+        if (excuses.contains(excuse)) return;
+        record("excuse", excuse);
+        excuses.add(excuse);
+    }
+
+    Copy copy(String text) {
+        return requireNonNull(byText.get(text), text);
+    }
+
+    List<Copy> copies() {
+        return List.copyOf(byText.values());
+    }
+
+    /** For people only. */
     void log(String event) {
-        history.append('\n')
-                .append(world.scheduler.now() / 1_000_000)
-                .append(' ')
-                .append(event);
+        record("#", event.replace('\n', ' '));
+    }
+
+    String history() {
+        return history.toString();
     }
 
     void check(boolean holds, String otherwise, String subject) {
-        if (!holds) throw new AssertionError(otherwise + ": " + subject + history);
+        if (!holds) throw new AssertionError(otherwise + ": " + subject + "\n" + history);
+    }
+
+    private void record(String verb, Object... fields) {
+        history.append(now.getAsLong()).append(' ').append(verb);
+        for (Object field : fields) history.append(' ').append(field);
+        history.append('\n');
+    }
+
+    private List<Copy> stream(String name) {
+        return streams.computeIfAbsent(name, _ -> new ArrayList<>());
     }
 
     private boolean isOwed(Copy copy) {
-        return copy.storedUntil > world.now() && acks.stream().noneMatch(it -> it.mayName(copy.mail));
+        return copy.storedUntil > 0 && !hasExpired(copy) && acks.stream().noneMatch(it -> it.mayName(copy.mail));
+    }
+
+    private boolean hasExpired(Copy copy) {
+        return copy.expiresAt <= now.getAsLong() + CLOCKS_DIFFER_MILLIS;
+    }
+
+    private boolean mayBeLone(Copy copy) {
+        return copy.storedUntil == 0 && excuses.contains(Excuse.FULL_DISK);
+    }
+
+    /** Whether it answers under a label that another stream has had too, or that the mailbox may have forgotten. */
+    private boolean isLabelInDoubt(Copy answer) {
+        return questions.stream()
+                .anyMatch(it -> it.answers.contains(answer)
+                        && (usesOf(it.label) > 1 || it.asker.mayBeForgotten || !deletions.isEmpty()));
+    }
+
+    private long usesOf(String label) {
+        return questions.stream().filter(it -> it.label.equals(label)).count();
     }
 
     private boolean mayBeForgotten(Mail mail) {

@@ -1,6 +1,7 @@
 package org.hollowmere.lab.drops;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,8 +20,8 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.core.stream.wire.Ack;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.lab.drops.MailModel.Reply;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.mail.Mailbox;
 import org.hollowmere.mail.MailboxCursor;
@@ -71,7 +72,12 @@ final class MailRouter {
         public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
             if (credit == 0) return false;
             credit--;
-            connection.onShown(stored, again);
+            connection.onShown(
+                    new String(stored.data(), StandardCharsets.US_ASCII).trim(),
+                    stored.stream(),
+                    stored.seq(),
+                    again,
+                    stored.posting() != null && stored.posting().followsGap());
             return true;
         }
 
@@ -107,6 +113,7 @@ final class MailRouter {
 
     /** A stream to the mailbox's address. It ends with the run that it has reached. */
     final class Inflow {
+        private final String name = model.newStream();
         private final List<MailModel.Copy> sent = new ArrayList<>();
         private final Destination.@Nullable Listener mailbox = loop.listener;
         private final Stream stream;
@@ -116,6 +123,7 @@ final class MailRouter {
         Inflow(Address from, boolean isAnswer) {
             stream = SimLoop.stub(
                     Stream.class, Map.of("peer", _ -> from, "ack", this::onReceipt, "abort", this::onAbort));
+            log("is reached by " + name);
             Application reader = application;
             if (!isAnswer || reader == null || !reader.isOpen) return;
             // The reader counts from 1, as every copy of its program does.
@@ -123,7 +131,7 @@ final class MailRouter {
             int label = 1;
             while (!reader.endedLabels.add(String.valueOf(label))) label++;
             reader.labels.put(stream, String.valueOf(label));
-            reader.connection.onAsked(String.valueOf(label), sent);
+            reader.connection.onAsked(String.valueOf(label), name);
         }
 
         @SuppressWarnings("ReferenceEquality")
@@ -134,9 +142,8 @@ final class MailRouter {
         void send(MailModel.Copy copy, int size) {
             long seq = sent.size();
             long deadline = loop.now() + 45_000;
-            copy.before = List.copyOf(sent);
             sent.add(copy);
-            log("gets " + copy.text + " as " + seq + " after " + sent.getFirst().text);
+            model.onQueued(copy, name, MailModel.NEVER);
             var message = new Message(Arrays.copyOf(Bytes.ascii(copy.text), size), Bytes.ascii(copy.mail.key));
             loop.execute(() -> {
                 if (isOpen()) Objects.requireNonNull(mailbox).onMessage(stream, seq, message, deadline);
@@ -144,12 +151,14 @@ final class MailRouter {
         }
 
         private boolean onReceipt(Object[] arguments) {
-            if (!isAborted) model.onStored(sent.get(Math.toIntExact((Long) arguments[0])), Long.MAX_VALUE);
+            if (isAborted) return true;
+            for (MailModel.Copy copy : sent.subList(0, Math.toIntExact((Long) arguments[0]) + 1))
+                if (copy.storedUntil == 0) model.onStored(copy, MailModel.NEVER);
             return true;
         }
 
         private boolean onAbort(Object[] arguments) {
-            log("aborts after " + sent.getFirst().text + ": " + arguments[0]);
+            log("aborts " + name + ": " + arguments[0]);
             isAborted = true;
             return true;
         }
@@ -167,22 +176,31 @@ final class MailRouter {
     private boolean isBusy;
 
     MailRouter(World world, MailModel model, Seed keys) throws Exception {
+        this(world, model, keys, world.newMachine());
+    }
+
+    /** With whatever is on that machine's disk. */
+    MailRouter(World world, MailModel model, Seed keys, SimMachine machine) throws Exception {
         this.world = world;
         this.model = model;
-        machine = world.newMachine();
+        this.machine = machine;
         directory = new DataDirectory(machine.disk().folder());
         file = directory.mailFile(NAME);
         directory.adoptDestinationKeys(NAME, keys);
-        loop = new SimLoop(world, machine.launch());
+        loop = new SimLoop(world, machine);
         mailboxes = restore(loop);
     }
 
-    void restart() {
-        log("is killed");
+    void kill() {
+        model.onKilled(machine.name());
         machine.kill();
+    }
+
+    void restart() {
+        kill();
         application = null;
         isBusy = false;
-        loop = new SimLoop(world, machine.launch());
+        loop = new SimLoop(world, machine);
         mailboxes = restore(loop);
     }
 
@@ -221,13 +239,22 @@ final class MailRouter {
 
     /** Waits until a new reader has been shown all that there is. */
     MailModel.Connection readAll(Token token) throws IOException {
+        model.check(tryToOpen(token), "not opened", machine.name());
+        return readOn();
+    }
+
+    boolean tryToOpen(Token token) throws IOException {
         open(new Placement.Hosts(token));
         world.await("an open", this::isIdle);
-        model.check(hasReader(), "not opened", machine.name());
+        return hasReader();
+    }
+
+    /** Waits until the reader has been shown all that there is. */
+    MailModel.Connection readOn() throws IOException {
+        MailModel.Connection reader = connection();
         grant(Integer.MAX_VALUE);
-        for (int shown = -1; shown < connection().shown.size(); world.sleep(40))
-            shown = connection().shown.size();
-        return connection();
+        for (int shown = -1; shown < reader.shown.size(); world.sleep(40)) shown = reader.shown.size();
+        return reader;
     }
 
     void leave() {
@@ -237,17 +264,16 @@ final class MailRouter {
     /** @param andOpen for an {@code open} that is pipelined behind it */
     void delete(@Nullable Placement andOpen) {
         request("deletes", () -> {
-            boolean hasDrop = !hasFile();
-            MailModel.Deletion deletion = model.new Deletion(loop::isAlive);
+            MailModel.Deletion deletion = model.onDeleting(machine.name(), !hasFile());
             mailboxes.delete(
                     NAME,
                     () -> {
                         isBusy &= andOpen != null;
-                        deletion.onDone(hasDrop);
+                        deletion.onAnswered(Reply.DONE);
                     },
                     failure -> {
                         if (andOpen == null) onRefused(failure);
-                        deletion.onEnded(!(failure instanceof Mailboxes.NotEmpty));
+                        deletion.onAnswered(failure instanceof Mailboxes.NotEmpty ? Reply.REFUSED : Reply.FAILED);
                     });
             if (andOpen != null) beginOpen(andOpen);
         });
@@ -263,11 +289,15 @@ final class MailRouter {
     void ack(MailModel.Showing upTo) {
         withReader(reader -> {
             if (!reader.connection.canMean(upTo)) return;
-            MailModel.Ack ack = model.new Ack(upTo, reader.connection);
+            MailModel.Ack ack = reader.connection.onAck(upTo);
             reader.unansweredAcks++;
             var _ = reader.cursor.ack(upTo.stream(), upTo.seq(), failure -> {
                 reader.unansweredAcks--;
-                ack.onAnswered(failure);
+                if (failure != null) log("fails an ack: " + failure);
+                ack.onAnswered(
+                        failure == null
+                                ? Reply.DONE
+                                : failure instanceof StorageFailure ? Reply.FAILED : Reply.REFUSED);
             });
         });
     }

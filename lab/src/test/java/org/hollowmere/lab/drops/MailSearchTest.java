@@ -2,6 +2,8 @@ package org.hollowmere.lab.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Seed;
@@ -21,14 +23,19 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class MailSearchTest {
 
-    /** Takes a first seed and a count. It prints the story of a single seed that fails, and else one line for each. */
+    /**
+     * Takes a first seed and a count. It prints the story of a single seed that fails, and else one line for each. With {@code begin}
+     * or {@code end}, and a folder, it tells only that part of each story, and the folder has what lies between.
+     */
     static void main(String[] arguments) throws Exception {
         long first = Long.parseLong(arguments[0]);
         long count = Long.parseLong(arguments[1]);
         int failed = 0;
         for (long seed = first; seed < first + count; seed++) {
             try {
-                World.run(seed, world -> new DrawnMailStory(world).tell());
+                if (arguments.length == 2)
+                    World.run(seed, world -> new DrawnMailStory(world).hostile().tell());
+                else tellPart(seed, arguments[2].equals("begin"), Path.of(arguments[3], seed + ".zip"));
             } catch (AssertionError e) {
                 failed++;
                 e.toString().lines().limit(count == 1 ? Long.MAX_VALUE : 1).forEach(System.out::println);
@@ -37,6 +44,17 @@ class MailSearchTest {
         }
         System.out.println(failed + " of " + count + " seeds failed");
         System.exit(Math.min(1, failed));
+    }
+
+    /** A story that has failed in its first part has no file. */
+    private static void tellPart(long seed, boolean isFirst, Path file) throws Exception {
+        if (isFirst) World.run(seed, world -> new DrawnMailStory(world).begin().write(file));
+        else if (Files.exists(file)) end(Handover.read(Files.newInputStream(file)));
+    }
+
+    private static void end(Handover handover) throws Exception {
+        World.resume(
+                handover, world -> new DrawnMailStory(world, handover).hostile().tell());
     }
 
     @Test
@@ -71,7 +89,7 @@ class MailSearchTest {
     @Test
     void aHostThatSignsForAMessageAndDeniesItCannotHaveItMadeVoid() throws Exception {
         World.run(Seeds.of(1), world -> {
-            var model = new MailModel(world);
+            var model = new MailModel(world::now);
             Seed keys = Seed.generate(world.random);
             Token token = world.token(1 << 20);
             World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);

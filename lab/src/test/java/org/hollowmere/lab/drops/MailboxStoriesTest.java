@@ -835,7 +835,7 @@ class MailboxStoriesTest {
     private void tell(World.Work story) throws Exception {
         World.run(Seeds.of(1), it -> {
             world = it;
-            model = new MailModel(world);
+            model = new MailModel(world::now);
             keys = Seed.generate(world.random);
             token = world.token(64 << 20);
             story.run();

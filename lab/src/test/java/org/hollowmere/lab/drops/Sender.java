@@ -42,7 +42,7 @@ final class Sender implements Reactor, Outbox.Listener {
         long acceptedAt = -1;
         long endedAt;
         long until;
-        Runnable onStored = () -> {};
+        Runnable onOutcome = () -> {};
         /** "stored", "refused", or an outcome and a reason. Empty while it has none. */
         String outcome = "";
 
@@ -65,7 +65,7 @@ final class Sender implements Reactor, Outbox.Listener {
 
         @Override
         public long now() {
-            return world.now() - networkTimeLag;
+            return world.now() + machine.networkTimeError().toMillis() - networkTimeLag;
         }
 
         @Override
@@ -104,7 +104,11 @@ final class Sender implements Reactor, Outbox.Listener {
     private final Map<Stream, Flow> flows = new HashMap<>();
 
     Sender(World world) {
-        this(world, new Outbox.Sender(Seed.generate(world.random), null));
+        this(world, Seed.generate(world.random));
+    }
+
+    Sender(World world, Seed keys) {
+        this(world, new Outbox.Sender(keys, null));
     }
 
     Sender(World world, Owner as) {
@@ -174,6 +178,7 @@ final class Sender implements Reactor, Outbox.Listener {
                 next.acceptedAt = world.now();
             } catch (Refused _) {
                 next.outcome = "refused";
+                next.onOutcome.run();
             }
         }
     }
@@ -182,12 +187,12 @@ final class Sender implements Reactor, Outbox.Listener {
     public void onDelivered(Stream stream, long seq) {
         Sent it = end(stream, seq, "stored");
         it.until = ((DropStream) stream).storedUntil();
-        it.onStored.run();
+        it.onOutcome.run();
     }
 
     @Override
     public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
-        end(stream, seq, outcome.code() + " " + reason.code());
+        end(stream, seq, outcome.code() + " " + reason.code()).onOutcome.run();
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.mail.MailLoop;
 import org.hollowmere.mail.send.Callers;
@@ -68,15 +69,17 @@ final class SimLoop implements MailLoop, Reactor, Opener {
     Destination.@Nullable Listener listener;
 
     private final World world;
+    private final SimMachine machine;
     private final SimProcess process;
     private final Sleep sleep;
     private final Timers timers;
     private final Signal due = new Signal();
     private CompletableFuture<Boolean> nextJobsGate = CompletableFuture.completedFuture(true);
 
-    SimLoop(World world, SimProcess process) {
+    SimLoop(World world, SimMachine machine) {
         this.world = world;
-        this.process = process;
+        this.machine = machine;
+        process = machine.launch();
         sleep = world.sleepOfNewRouters;
         timers = new Timers(now());
         World.spawn(process, () -> {
@@ -95,10 +98,6 @@ final class SimLoop implements MailLoop, Reactor, Opener {
             default -> answers.getOrDefault(method.getName(), _ -> true).apply(arguments);
         };
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
-    }
-
-    boolean isAlive() {
-        return process.isAlive();
     }
 
     /** The next job gets no thread until the result is run. */
@@ -135,7 +134,7 @@ final class SimLoop implements MailLoop, Reactor, Opener {
 
     @Override
     public long wallClock() {
-        return world.now();
+        return process.wallClock();
     }
 
     @Override
@@ -153,7 +152,7 @@ final class SimLoop implements MailLoop, Reactor, Opener {
 
             @Override
             public long now() {
-                return world.now();
+                return world.now() + machine.networkTimeError().toMillis();
             }
         };
     }

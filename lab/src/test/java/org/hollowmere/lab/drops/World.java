@@ -59,6 +59,7 @@ final class World {
         final SimMachine machine = newMachine();
         final SeatKey key;
         List<LyingHost.Lie> lies = List.of();
+        DenyingHost.Denial denial = DenyingHost.Denial.NONE;
         private @Nullable StoreHost running;
 
         Host(SeatKey key) {
@@ -72,6 +73,10 @@ final class World {
 
         boolean serves() {
             return running != null && machine.isRunning() && running.standing().state() == Standing.State.SERVING;
+        }
+
+        void compareAgain() {
+            if (running != null && machine.isRunning()) running.compareAgain();
         }
 
         long records() {
@@ -92,14 +97,26 @@ final class World {
                 var policy = new MailPolicy(key.view().group(), 1L << 30);
                 var host = new StoreHost(machine.disk().folder(), key, policy, 1L << 30, migration);
                 RpcTransport transport = network.join(process, key.address());
-                network.listen(
-                        process,
-                        key.address(),
-                        lies.isEmpty() ? host : new LyingHost(host, key, policy, () -> lies, process.random(), 1));
+                var liar = new LyingHost(host, key, policy, () -> lies, process.random(), 1);
+                network.listen(process, key.address(), either(liar, new DenyingHost(host, key, policy, () -> denial)));
                 policy.onOnline(transport);
                 host.start(transport);
                 running = host;
             });
+        }
+
+        private RpcTransport.Service either(LyingHost liar, DenyingHost otherwise) {
+            return new RpcTransport.Service() {
+                @Override
+                public byte[] answer(Address caller, byte[] request) {
+                    return answer(caller, request, RpcTransport.Server.PLAIN);
+                }
+
+                @Override
+                public byte[] answer(Address caller, byte[] request, RpcTransport.Server server) {
+                    return (lies.isEmpty() ? otherwise : liar).answer(caller, request, server);
+                }
+            };
         }
     }
 
@@ -117,13 +134,16 @@ final class World {
 
     SimNetwork.Observer observer = (_, _) -> {};
 
+    private final long seed;
     private final SeededRandom seeds;
     private final Path folder;
     private final List<SimMachine> machines = new ArrayList<>();
 
-    private World(long seed, Path folder) {
+    /** @param part of the story. Each has draws of its own, so that no writer's number comes again. */
+    private World(long seed, long part, Path folder) {
+        this.seed = seed;
         this.folder = folder;
-        seeds = new SeededRandom(seed);
+        seeds = new SeededRandom(seed + (part << 48));
         random = seeds.stream("world");
         scheduler = new Scheduler(seeds.stream("scheduler"));
         network = new SimNetwork(
@@ -131,17 +151,24 @@ final class World {
                 new SimNetwork.Line(Duration.ofMillis(300), 1_000_000),
                 seeds.stream("network"),
                 (from, request) -> observer.onRequest(from, request));
-        root = Seed.generate(random);
+        root = Seed.generate(part == 0 ? random : new SeededRandom(seed).stream("world"));
     }
 
     static void run(long seed, Story story) throws Exception {
+        run(seed, 0, World::found, story);
+    }
+
+    /** All hosts start again, on the disks that {@link #leave} has kept. */
+    static void resume(Handover handover, Story story) throws Exception {
+        run(handover.number("seed"), 1, world -> world.restore(handover), story);
+    }
+
+    private static void run(long seed, long part, Story start, Story story) throws Exception {
         try (var scratch = Scratch.inMemory()) {
-            var world = new World(seed, scratch.resolve("run"));
+            var world = new World(seed, part, scratch.resolve("run"));
             spawn(world.newMachine().launch(), () -> {
                 try {
-                    for (SeatKey key : SeatKey.found(MailPolicy.PURPOSE, world.root, Seating.SEATS))
-                        world.hosts.add(world.new Host(key));
-                    world.hosts.forEach(host -> host.start(Importer::found));
+                    start.tell(world);
                     world.awaitAllServing();
                     story.tell(world);
                 } finally {
@@ -162,6 +189,24 @@ final class World {
                 if (process.isAlive()) throw new IllegalStateException(e);
             }
         });
+    }
+
+    /** Kills the hosts. The root key is not kept, since the seed gives it. */
+    Handover leave() throws IOException {
+        var handover = new Handover();
+        handover.put("seed", seed);
+        handover.put("nanos", scheduler.now());
+        for (int seat = 0; seat < hosts.size(); seat++) {
+            Host host = hosts.get(seat);
+            host.machine.kill();
+            handover.put("key-" + seat, host.key.revealText());
+            handover.putDisk("host-" + seat, host.machine.disk());
+        }
+        return handover;
+    }
+
+    RandomGenerator stream(String name) {
+        return seeds.stream(name);
     }
 
     SimMachine newMachine() {
@@ -241,6 +286,20 @@ final class World {
                 throw new AssertionError("waited in vain for " + what);
         }
         return now() - began;
+    }
+
+    private void found() {
+        for (SeatKey key : SeatKey.found(MailPolicy.PURPOSE, root, Seating.SEATS)) hosts.add(new Host(key));
+        hosts.forEach(host -> host.start(Importer::found));
+    }
+
+    private void restore(Handover handover) throws Exception {
+        scheduler.skip(Duration.ofNanos(handover.number("nanos")));
+        for (int seat = 0; seat < Seating.SEATS; seat++) {
+            hosts.add(new Host(SeatKey.parse(handover.text("key-" + seat))));
+            handover.restoreDisk("host-" + seat, hosts.getLast().machine.disk());
+        }
+        hosts.forEach(Host::start);
     }
 
     private View seatings() {

@@ -72,6 +72,10 @@ public final class SimMachine {
         sureOfNetworkTime = sure;
     }
 
+    public Duration networkTimeError() {
+        return networkTimeError;
+    }
+
     long wallClock() {
         return trueTime(scheduler) + wallClockError.toMillis();
     }
