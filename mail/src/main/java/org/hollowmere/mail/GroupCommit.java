@@ -9,11 +9,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
@@ -22,8 +21,6 @@ import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Verdict;
 import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.mail.facts.Position;
-import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.node.Budget;
 import org.hollowmere.store.platform.Platform;
@@ -45,7 +42,7 @@ final class GroupCommit {
     /** Roughly what a stream's records add to its messages. */
     private static final int STREAM_OVERHEAD = 512;
 
-    /** It leaves room for notes and a view. */
+    /** It leaves room for labels and a view. */
     private static final int SHORT_BATCH_BYTES = RpcTransport.SHORT_BYTES * 3 / 4;
 
     /** While the way is congested, so much of one stream goes as several short batches. One long batch could miss its deadline. */
@@ -65,16 +62,15 @@ final class GroupCommit {
     private static final class Inflow {
         final Stream stream;
         final Object label;
-        final long readerCameAt;
-        final AtomicReference<Position> lastParcel = new AtomicReference<>(Position.START);
+        final MailStore.Inflow shared;
         final Deque<Arrival> waiting = new ArrayDeque<>();
         int waitingBytes;
         boolean isBeingStored;
         /** After one message is dropped, all later ones are too, so that the mailbox holds a prefix with no gap. */
         boolean broken;
 
-        Inflow(Stream stream, Object label, long readerCameAt) {
-            this.readerCameAt = readerCameAt;
+        Inflow(Stream stream, Object label, MailStore.Inflow shared) {
+            this.shared = shared;
             this.stream = stream;
             this.label = label;
         }
@@ -94,8 +90,6 @@ final class GroupCommit {
     private final Timer retry;
     private boolean isDue;
     private boolean isRetracting;
-    /** Why batches have left something that could not be taken back yet. Until it is, nothing more is stored. */
-    private @Nullable Verdict stuck;
 
     GroupCommit(MailLoop loop, StorageJobs jobs, Budget budget, Consumer<List<Verdict>> onStored) {
         this.loop = loop;
@@ -107,13 +101,13 @@ final class GroupCommit {
 
     void onMessage(
             Stream stream, @Nullable Object readersLabel, long readerCameAt, long seq, Message message, long deadline) {
-        Inflow inflow = byStream.computeIfAbsent(stream, _ -> newInflow(stream, readersLabel, readerCameAt));
+        Inflow inflow =
+                byStream.computeIfAbsent(stream, _ -> newInflow(stream, readersLabel, readerCameAt, message.header()));
         if (!budget.hasRoomFor(message.data().length)) breakOff(inflow, Reason.PEER_FULL);
         if (inflow.broken) return;
         budget.take(message.data().length);
         var stored = new StoredMessage(inflow.label, seq, stream.peer(), message.data());
-        inflow.waiting.add(
-                new Arrival(stored, message.key(), loop.deadline(deadline), inflow.readerCameAt, inflow.lastParcel));
+        inflow.waiting.add(new Arrival(stored, message.key(), loop.deadline(deadline), inflow.shared));
         inflow.waitingBytes += inflow.waiting.getLast().size();
         if (inflow.isBeingStored) return;
         enqueue(inflow);
@@ -196,20 +190,11 @@ final class GroupCommit {
             lane.batches--;
             settle(store, batch, verdicts);
         };
-        Consumer<Verdict> refuse = verdict -> settle.accept(Collections.nCopies(batch.size(), verdict));
-        Verdict refusal = stuck;
-        if (refusal != null) loop.defer(() -> refuse.accept(refusal));
-        else
-            jobs.run(
-                    _ -> {
-                        store.storage().findNewestEpoch();
-                        return store.store(
-                                arrivals,
-                                () -> offset + Math.floorDiv(Platform.current().nanoTime(), 1_000_000),
-                                jobs::report);
-                    },
-                    settle,
-                    failure -> refuse.accept(Verdict.of(failure)));
+        LongSupplier clock = () -> offset + Math.floorDiv(Platform.current().nanoTime(), 1_000_000);
+        jobs.run(
+                _ -> store.store(arrivals, clock, jobs::report),
+                settle,
+                failure -> settle.accept(Collections.nCopies(batch.size(), Verdict.of(failure))));
     }
 
     private List<Inflow> unsettled() {
@@ -219,9 +204,9 @@ final class GroupCommit {
         return inflows;
     }
 
-    private Inflow newInflow(Stream stream, @Nullable Object readersLabel, long readerCameAt) {
-        if (readersLabel != null) return new Inflow(stream, readersLabel, readerCameAt);
-        var inflow = new Inflow(stream, StreamLabels.next(), 0);
+    private Inflow newInflow(Stream stream, @Nullable Object readersLabel, long readerCameAt, byte[] header) {
+        if (readersLabel != null) return new Inflow(stream, readersLabel, new MailStore.Inflow(readerCameAt, header));
+        var inflow = new Inflow(stream, StreamLabels.next(), new MailStore.Inflow(0, header));
         byLabel.put(inflow.label.toString(), stream);
         return inflow;
     }
@@ -264,29 +249,26 @@ final class GroupCommit {
             inflow.isBeingStored = false;
             if (beingStored.remove(inflow) && !inflow.waiting.isEmpty()) enqueue(inflow);
         }
-        if (store.hasUnconfirmed() && !retry.isSet()) retract();
+        if (store.storage().hasUnconfirmed() && !retry.isSet()) retract();
         proceed();
         onStored.accept(verdicts);
     }
 
+    /** So that a file does not keep the text of mail that it has refused. */
     private void retract() {
         if (isRetracting) return;
         isRetracting = true;
         jobs.run(
                 store -> {
-                    store.retractUnconfirmed();
+                    store.storage().retractUnconfirmed();
                     return store;
                 },
                 store -> {
                     isRetracting = false;
-                    stuck = null;
-                    if (store.hasUnconfirmed()) retract();
+                    if (store.storage().hasUnconfirmed()) retract();
                 },
-                failure -> {
+                _ -> {
                     isRetracting = false;
-                    boolean canWait = failure.kind() == StorageFailure.Kind.CONGESTED
-                            && Objects.requireNonNull(jobs.store()).hasFewUnconfirmed();
-                    stuck = canWait ? null : Verdict.of(failure);
                     if (!jobs.isStopped()) retry.after(StorageJobs.RETRY_MILLIS);
                 });
     }

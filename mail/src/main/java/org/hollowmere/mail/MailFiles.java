@@ -12,18 +12,20 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.Placement.Unsuitable;
-import org.hollowmere.mail.box.Move;
+import org.hollowmere.mail.box.FileMail;
+import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.OneCopyStorage;
+import org.hollowmere.mail.box.Scratch;
 import org.hollowmere.mail.box.SpoolingStorage;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
-import org.hollowmere.mail.hosts.HostedStorage;
+import org.hollowmere.mail.hosts.HostedMail;
+import org.hollowmere.mail.hosts.Move;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.upgrade.OldMail;
 import org.hollowmere.mail.upgrade.OldMailSalvage;
@@ -42,8 +44,6 @@ final class MailFiles {
     /** The {@link #stamp} of a mailbox whose file is missing. */
     static final String NO_FILE = "";
 
-    private static final int HEAP_PER_CACHE = 32;
-
     /** With the time that a router takes to start, it leaves room within the 45 s of promise 4. */
     private static final Duration SPOOL_AFTER = Duration.ofSeconds(20);
 
@@ -52,8 +52,7 @@ final class MailFiles {
 
     private final DataDirectory directory;
     private final long quotaBytes;
-    /** For all the mailboxes that have hosts. */
-    private final AtomicLong cacheRoom = new AtomicLong(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHE);
+
     /** The mailboxes whose file has been there since the router started. */
     private final Set<String> hadAFile = ConcurrentHashMap.newKeySet();
 
@@ -156,13 +155,14 @@ final class MailFiles {
     }
 
     /** The token is saved only once its hosts have answered, so an {@code open} that fails leaves nothing. */
-    Storage openHosted(Plan plan, Token token, RpcTransport transport, Runnable hangUp) throws Problem, StorageFailure {
+    MailStorage openHosted(Plan plan, Token token, RpcTransport transport, Runnable hangUp)
+            throws Problem, StorageFailure {
         String name = plan.name();
-        var hosted = new HostedStorage(transport, hangUp, plan.keys(), token, cacheRoom, newer -> trySave(plan, newer));
+        var hosted = new HostedMail(transport, hangUp, plan.keys(), token, newer -> trySave(plan, newer));
         Path file = directory.mailFile(name);
         try {
             if (!plan.publishes() && Files.exists(directory.hostsFile(name))) markUnpublished(name);
-            if (Files.exists(emptiedFile(name))) eraseRead(name, hosted);
+
             if (Files.exists(file) || Files.exists(SpoolingStorage.spoolOf(file))) move(plan, token, hosted);
             directory.markMailbox(name, false);
             return hosted;
@@ -223,17 +223,18 @@ final class MailFiles {
      * While the token is saved, the file is only ever copied again: nothing is read from it or added to it. If the hosts refuse
      * its mail, the mailbox has one copy again, unless it had hosts before the file came.
      */
-    private void move(Plan plan, Token token, HostedStorage hosted) throws Problem, StorageFailure, IOException {
+    private void move(Plan plan, Token token, HostedMail hosted) throws Problem, StorageFailure, IOException {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
             try {
-                if (Files.notExists(directory.hostsFile(name))) {
-                    hosted.probe();
-                    Move.check(here, hosted);
-                }
-                save(plan, token);
-                hosted.copyFrom(here);
+                new Move(here, new FileMail(here), hosted, Scratch::new).run(() -> {
+                    try {
+                        save(plan, token);
+                    } catch (Problem | IOException e) {
+                        throw diskFailure(name, new IOException(e));
+                    }
+                });
             } catch (StorageFailure e) {
                 if (!e.isRefusal()) throw e;
                 if (!isBackup) throw abandonMove(name, here, hosted, e);
@@ -258,19 +259,10 @@ final class MailFiles {
     }
 
     /** Returns what the reader is told. */
-    private StorageFailure abandonMove(String name, Storage here, HostedStorage hosted, StorageFailure refusal)
+    private StorageFailure abandonMove(String name, Storage here, HostedMail hosted, StorageFailure refusal)
             throws Problem, StorageFailure, IOException {
         if (Files.exists(directory.hostsFile(name))) {
             forgetHosts(name, here);
-            try {
-                Move.takeBack(here, hosted);
-            } catch (StorageFailure e) {
-                LoggerFactory.getLogger("mail")
-                        .warn(
-                                "The mail of {} that had moved uses the token's quota until its next move. {}",
-                                name,
-                                e.getMessage());
-            }
         }
         return new StorageFailure(
                 refusal.kind(),
@@ -280,7 +272,7 @@ final class MailFiles {
 
     /** The token is kept under another name, since its holder may have no other copy. */
     private void forgetHosts(String name, Storage here) throws Problem, StorageFailure, IOException {
-        Move.abandon(here);
+
         Path token = directory.hostsFile(name);
         PrivateFiles.publish(token, refusedToken(name));
         Files.deleteIfExists(unpublishedMark(name));
@@ -294,13 +286,6 @@ final class MailFiles {
     /** Of a mailbox that was deleted after a move was abandoned. It has no mail, but lists what hosts may still have. */
     private Path emptiedFile(String name) throws Problem {
         return Path.of(directory.mailFile(name) + "-emptied");
-    }
-
-    private void eraseRead(String name, HostedStorage hosted) throws Problem, StorageFailure, IOException {
-        try (Storage emptied = OneCopyStorage.open(emptiedFile(name), quotaBytes, false)) {
-            if (!Move.eraseRead(emptied, hosted)) return;
-        }
-        OneCopyStorage.delete(emptiedFile(name));
     }
 
     private Path refusedToken(String name) throws Problem {

@@ -51,6 +51,7 @@ public final class Mailbox implements Destination.Listener {
     private final FullMailboxWarning fullWarning;
     private final GroupCommit groupCommit;
     private final AckQueue acks;
+    private final Sweeps sweeps;
     private final Destination destination;
     private final Timer loadingTimeout;
     private final Timer slowWrite;
@@ -63,7 +64,7 @@ public final class Mailbox implements Destination.Listener {
     private boolean hasBeenAnswered;
     private boolean isWarm;
     private boolean hasLoggedRestore;
-    private boolean mayBeStale;
+
     private boolean hasHadTwin;
     private long readerLeftAt;
 
@@ -71,7 +72,7 @@ public final class Mailbox implements Destination.Listener {
     private long readerCameAt;
 
     private long renewedAt;
-    private long shownUpTo;
+
     private @Nullable MailboxCursor cursor;
 
     Mailbox(MailLoop loop, Executor threads, Plan plan, Budget budget, BiConsumer<Mailbox, StorageFailure> onTrouble)
@@ -82,11 +83,8 @@ public final class Mailbox implements Destination.Listener {
         jobs = new StorageJobs(loop, threads, this::onTrouble);
         fullWarning = new FullMailboxWarning(plan.name(), plan.token() != null, loop.timers()::now);
         groupCommit = new GroupCommit(loop, jobs, budget, this::onStored);
-        acks = new AckQueue(
-                loop.whileOnline(),
-                jobs,
-                () -> loop.clock().now(),
-                () -> destination().isReady());
+        sweeps = new Sweeps(loop, jobs, () -> destination().isReady());
+        acks = new AckQueue(loop.whileOnline(), jobs, () -> loop.clock().now(), sweeps::request);
         sleep = loop.sleep();
         destination = loop.destinations()
                 .open(plan.keys(), plan.publishes() && (plan.token() == null || !sleep.isEnabled()), this);
@@ -126,15 +124,11 @@ public final class Mailbox implements Destination.Listener {
     }
 
     public MailboxCursor attach(Reader reader) {
-        // Only its published address shows it that another router has had the same keys.
-        mayBeStale = !plan.publishes() || sleep.isEnabled() || wasAbsent();
-        if (mayBeStale && sleep.isOnline()) lookAgain();
-        else if (!mayBeStale && store().storage().isRemote()) store().listAgain();
         lastTrouble = unavailable;
         readerCameAt = Math.max(readerCameAt + 1, loop.clock().now());
-        cursor = new MailboxCursor(reader, loop, jobs, store().newPass(readerCameAt), acks, shownUpTo);
+        cursor = new MailboxCursor(reader, loop, jobs, store().newPass(readerCameAt), acks, sweeps::request);
         cursor.begin();
-        if (!sleep.isEnabled()) cursor.follow(loop);
+
         if (!sleep.isEnabled() && !plan.publishes()) cursor.keepLookingForTwin();
         return cursor;
     }
@@ -145,10 +139,9 @@ public final class Mailbox implements Destination.Listener {
     }
 
     public void detach() {
-        if (cursor != null) shownUpTo = cursor.end();
+        if (cursor != null) cursor.end();
         cursor = null;
         readerLeftAt = loop.timers().now();
-        store().onReaderGone();
     }
 
     /**
@@ -252,13 +245,7 @@ public final class Mailbox implements Destination.Listener {
         unavailable = null;
         jobs.onLoaded(store);
         logRestore();
-        jobs.run(
-                loaded -> {
-                    loaded.storage().prefetch();
-                    return loaded;
-                },
-                _ -> {},
-                _ -> {});
+        jobs.run(loaded -> loaded.storage().newestEpoch(), _ -> {}, _ -> {}); // The first mail needs it.
         probe();
         groupCommit.proceed();
     }
@@ -287,10 +274,9 @@ public final class Mailbox implements Destination.Listener {
     }
 
     Optional<String> dropWarning() {
-        HostedDrop drop = jobs.store() == null || cursor == null ? null : drop();
-        if (drop == null || !drop.lacksLetter()) return Optional.empty();
+        if (cursor == null || !cursor.pass().reading().lacksLetter()) return Optional.empty();
         return Optional.of("The mailbox " + plan.name()
-                + " has mail in its drop that waits for an earlier message, which no host that answers has shown."
+                + " has mail that waits for an earlier message, which no host that answers has shown."
                 + " Tell the hosts' operator if this lasts.");
     }
 
@@ -318,9 +304,9 @@ public final class Mailbox implements Destination.Listener {
         probe();
         acks.afterPending(() -> {
             if (!giveUp.isSet()) return; // A reader may have come since.
-            MailStore.Pass pass = store().passWithoutReader();
+            long time = loop.clock().now();
             jobs.run(
-                    store -> store.isEmpty(pass),
+                    store -> store.isEmpty(time),
                     isEmpty -> end.accept(() -> answer.accept(isEmpty)),
                     failure -> end.accept(() -> onFailure.accept(failure)));
         });
@@ -330,6 +316,7 @@ public final class Mailbox implements Destination.Listener {
     void close(Runnable then) {
         loadingTimeout.cancel();
         slowWrite.cancel();
+        sweeps.stop();
         stopListening.run();
         groupCommit.stop();
         destination.close();
@@ -349,9 +336,10 @@ public final class Mailbox implements Destination.Listener {
             return;
         }
         List<String> queued = groupCommit.queuedReadersLabels();
+        boolean mayCall = sleep.isOnline() || !isWarm;
         StorageJobs.Job<List<String>> job = store -> {
             store.setDropOpen(true);
-            return store.readersLabels(limit);
+            return asker.pass().readersLabels(limit, mayCall);
         };
         Consumer<List<String>> onFound = labels -> {
             labels.addAll(queued);
@@ -365,7 +353,7 @@ public final class Mailbox implements Destination.Listener {
 
     /** With no reader it only greets its hosts, or its guards could tell when an application runs. */
     private void onOnline() {
-        if (mayBeStale && cursor != null) lookAgain();
+
         jobs.onOnline();
         if (cursor != null) cursor.poll();
         else if (jobs.store() != null) probe();
@@ -384,11 +372,7 @@ public final class Mailbox implements Destination.Listener {
 
     /** Another router may have stored or acknowledged mail. */
     private void lookAgain() {
-        mayBeStale = false;
-        MailStore store = jobs.store();
-        if (store == null || !store.storage().isRemote()) return;
-        store.lookAgain();
-        if (cursor != null) cursor.onStored();
+        if (cursor != null) cursor.poll();
     }
 
     private void onSlowWrite() {
@@ -459,7 +443,7 @@ public final class Mailbox implements Destination.Listener {
 
     private void onStored(List<Verdict> verdicts) {
         fullWarning.note(verdicts);
-        if (cursor != null) cursor.onStored();
+        if (cursor != null) cursor.onNews();
     }
 
     private static StorageFailure stillLoading() {

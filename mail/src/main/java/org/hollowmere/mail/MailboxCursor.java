@@ -5,14 +5,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.mail.box.LogRecovery;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.MailStore.AckResult;
 import org.hollowmere.mail.box.MailStore.Shown;
+import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.box.StreamMarks;
-import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.facts.Acks;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
@@ -24,115 +22,97 @@ public final class MailboxCursor {
         void onSettled(@Nullable Exception failure);
     }
 
-    private static final long NO_ROOM_MILLIS = 20_000;
-
     /** As often as a drop is polled. */
     private static final long LOOK_FOR_TWIN_MILLIS = 300_000;
 
-    private record Fetched(List<Shown> messages, boolean hasSpent) {}
+    /** While letters wait for one that is missing, it asks for that after the first of these, and then ever more seldom. */
+    private static final long ASK_AGAIN_MILLIS = 2_000;
 
-    /** One of the pass's two kinds of mail, which are fetched side by side. */
-    private final class Source {
-        final StorageJobs.Job<List<Shown>> read;
-        boolean unread = true;
-        boolean fetching;
+    private static final long LONGEST_ASK_AGAIN_MILLIS = 16_000;
 
-        Source(StorageJobs.Job<List<Shown>> read) {
-            this.read = read;
-        }
-
-        void fetchIfUnread() {
-            if (fetching || !unread) return;
-            fetching = true;
-            unread = false;
-            jobs.run(
-                    store -> new Fetched(read.run(store), store.hasSpentParcels()),
-                    result -> onFetched(this, result),
-                    _ -> {
-                        fetching = false;
-                        unread = true;
-                        retry.after(StorageJobs.RETRY_MILLIS);
-                    });
-        }
-    }
+    private record Fetched(List<Shown> messages, boolean needsSweep) {}
 
     private final Reader reader;
-    private final Source direct;
-    private final Source inDrop;
+    private final MailLoop loop;
     private final Timer retry;
-    private final Timer closeAgain;
+    private final Timer askAgain;
     private final Timer nextLook;
-
     private final StorageJobs jobs;
     private final MailStore.Pass pass;
     private final AckQueue acks;
-    /** One fetch of each source, which is a page of the storage or what was kept of new mail. */
+    private final Runnable sweep;
+
+    /** One page of the storage. */
     private final Deque<Shown> fetched = new ArrayDeque<>();
+
+    private final StreamMarks shown = new StreamMarks();
+
     /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
     private final StreamMarks acknowledged = new StreamMarks();
+
     /**
      * How many acks are on their way for each label, of what it has not been shown. They may yet fail, or mean nothing. And they
      * would come to mean whatever it was shown under that label meanwhile.
      */
     private final Map<String, Integer> unsettled = new HashMap<>();
 
-    /** Earlier readers may have seen the messages up to this number. */
-    private final long shownBefore;
-
-    private @Nullable Runnable afterFirstLetters;
-    private long shownUpTo;
-
-    private boolean closing;
+    private long askAgainMillis = ASK_AGAIN_MILLIS;
+    private boolean mayHaveMore = true;
+    private boolean isFetching;
+    private boolean isFollowing;
+    private boolean isHeldUp;
     private boolean begun;
     private boolean ended;
 
-    MailboxCursor(
-            Reader reader, MailLoop loop, StorageJobs jobs, MailStore.Pass pass, AckQueue acks, long shownBefore) {
+    MailboxCursor(Reader reader, MailLoop loop, StorageJobs jobs, MailStore.Pass pass, AckQueue acks, Runnable sweep) {
         this.reader = reader;
-        retry = loop.timers().timer(this::proceed);
-        // On a router that sleeps, that would keep each call going. It closes whenever it has looked for mail.
-        closeAgain = loop.timers().timer(() -> {
-            if (!loop.sleep().isEnabled()) closeOpenLogs();
-        });
-
-        nextLook = loop.timers().timer(() -> {
-            closeOtherLogs();
-            keepLookingForTwin();
-        });
+        this.loop = loop;
         this.jobs = jobs;
         this.pass = pass;
-        direct = new Source(_ -> pass.read());
-        inDrop = new Source(_ -> pass.readDrop());
         this.acks = acks;
-        this.shownBefore = shownBefore;
-        shownUpTo = shownBefore;
+        this.sweep = sweep;
+        retry = loop.timers().timer(this::proceed);
+        askAgain = loop.timers().timer(() -> {
+            pass.reading().askAgain();
+            onNews();
+        });
+        nextLook = loop.timers().timer(() -> {
+            poll();
+            keepLookingForTwin();
+        });
     }
 
     /** Shows more messages, if there are any and the reader wants them. */
     public void proceed() {
         if (!begun || ended || !reader.wantsMessages()) return;
         if (!fetched.isEmpty()) show();
-        if (!fetched.isEmpty() || !reader.wantsMessages()) return;
-        direct.fetchIfUnread();
-        inDrop.fetchIfUnread();
+        if (!fetched.isEmpty() || !reader.wantsMessages() || isFetching || !mayHaveMore) return;
+        isFetching = true;
+        mayHaveMore = false;
+        long time = loop.clock().now();
+        jobs.run(store -> new Fetched(pass.read(time), store.needsSweep()), this::onFetched, failure -> {
+            isFetching = false;
+            mayHaveMore = true;
+            isHeldUp = failure.isRefusal();
+            if (!ended) retry.after(StorageJobs.RETRY_MILLIS);
+        });
     }
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
     public boolean ack(String stream, long seq, Receipt receipt) {
-        boolean mustWait = !pass.hasShown(stream, seq);
-        boolean isTaken = acks.add(stream, seq, shownUpTo, (result, failure) -> {
-            if (result == AckResult.DONE || (failure == null && StreamLabels.isRouters(stream)))
-                acknowledged.raise(stream, seq);
-            receipt.onSettled(result == AckResult.AMBIGUOUS ? new AmbiguousLabel() : failure);
+        boolean mustWait = !shown.reaches(stream, seq);
+        boolean isTaken = acks.add(new MailStore.Ack(pass, stream, seq), (result, failure) -> {
+            if (result == Acks.Result.DONE) acknowledged.raise(stream, seq);
+            receipt.onSettled(result == Acks.Result.AMBIGUOUS ? new AmbiguousLabel() : failure);
         });
         if (isTaken && mustWait) holdBack(stream);
         else if (isTaken) acknowledged.raise(stream, seq);
         return isTaken;
     }
 
-    /** Mail for the drop is pushed, once that has been read. Before, the watch's streams could hold up the one that stores mail. */
-    void follow(Executor routersThread) {
-        afterFirstLetters = () -> pass.follow(() -> routersThread.execute(this::onNewsOfDrop));
+    /** Before the reader opens a stream under a label of its own. False if stored mail has come under it. */
+    public boolean takeLabel(String label) {
+        return pass.reading().labels().open(label);
     }
 
     /** For a mailbox that nothing else would tell of another router's mail. */
@@ -140,22 +120,27 @@ public final class MailboxCursor {
         if (!jobs.isStopped()) nextLook.after(LOOK_FOR_TWIN_MILLIS);
     }
 
+    /** Asks the hosts for all that has come since, from any router. */
     void poll() {
-        pass.poll();
-        onNewsOfDrop();
-        closeOtherLogs();
+        pass.reading().poll();
+        onNews();
     }
 
+    /** Whether mail waits because the hosts refuse the facts that must be written before it is shown. */
     boolean isHeldUp() {
-        return pass.isHeldUp();
+        return isHeldUp;
+    }
+
+    MailStore.Pass pass() {
+        return pass;
     }
 
     Reader reader() {
         return reader;
     }
 
-    void onStored() {
-        direct.unread = true;
+    void onNews() {
+        mayHaveMore = true;
         proceed();
     }
 
@@ -167,14 +152,14 @@ public final class MailboxCursor {
         });
     }
 
-    /** Ends the pass. Returns the highest number that may have been shown. */
-    long end() {
+    void end() {
+        if (ended) return;
         ended = true;
-        closeAgain.cancel();
+        askAgain.cancel();
         nextLook.cancel();
-        pass.end();
         fetched.clear();
-        return shownUpTo;
+        pass.reading().stop();
+        acks.afterPending(pass::close);
     }
 
     /** Until the pending acks have been carried out, which can be long after their replies. */
@@ -186,56 +171,35 @@ public final class MailboxCursor {
         });
     }
 
-    private void onNewsOfDrop() {
-        inDrop.unread = true;
-        proceed();
-    }
-
-    private void onFetched(Source source, Fetched result) {
-        source.fetching = false;
-
-        if (result.hasSpent) acks.eraseSpent();
+    private void onFetched(Fetched result) {
+        isFetching = false;
+        isHeldUp = false;
+        if (result.needsSweep) sweep.run();
         if (ended) return;
-        if (source == inDrop && afterFirstLetters != null) {
-            afterFirstLetters.run();
-            afterFirstLetters = null;
-        }
-        source.unread |= !result.messages.isEmpty();
-        direct.unread |= pass.mayLackOriginal();
+        // Only now, or the watch's streams could hold up the one that stores mail. A router that sleeps polls in each
+        // call.
+        if (!isFollowing && !loop.sleep().isEnabled()) pass.reading().follow(() -> loop.execute(this::onNews));
+        isFollowing = true;
+        mayHaveMore |= !result.messages.isEmpty();
         fetched.addAll(result.messages);
-        if (source == direct && result.messages.isEmpty() && !closeAgain.isSet()) closeOpenLogs();
+        if (!pass.reading().isWaiting()) {
+            askAgainMillis = ASK_AGAIN_MILLIS;
+        } else if (!askAgain.isSet() && !loop.sleep().isEnabled()) {
+            askAgain.after(askAgainMillis);
+            askAgainMillis = Math.min(2 * askAgainMillis, LONGEST_ASK_AGAIN_MILLIS);
+        }
         proceed();
-    }
-
-    /** A reader that has seen all takes silence for absence. So what may still turn up is shown or made void as it falls due. */
-    private void closeOpenLogs() {
-        MailStore store = jobs.store();
-        if (store != null && store.hasOpenLogs()) closeOtherLogs();
-    }
-
-    private void closeOtherLogs() {
-        if (ended || closing) return;
-        closing = true;
-        jobs.run(MailStore::closeOtherLogs, this::onClosed, _ -> onClosed(true));
-    }
-
-    private void onClosed(boolean hadRoom) {
-        closing = jobs.isStopped();
-        if (!closing && !ended) closeAgain.after(hadRoom ? LogRecovery.EVERY_MILLIS : NO_ROOM_MILLIS);
-        onStored();
     }
 
     private void show() {
         for (; !fetched.isEmpty(); fetched.remove()) {
             Shown next = fetched.element();
-            boolean again = next.mayBeKnown() || next.number() <= shownBefore;
-            if (unsettled.containsKey(next.message().stream())) return;
-            if (again
-                    && acknowledged.reaches(
-                            next.message().stream(), next.message().seq())) continue;
-            if (!reader.onStoredMessage(next.message(), again, () -> fetched.addFirst(next))) return;
-            pass.onShown(next.message());
-            shownUpTo = Math.max(shownUpTo, next.number());
+            StoredMessage message = next.message();
+            if (unsettled.containsKey(message.stream())) return;
+            if (next.mayBeKnown() && acknowledged.reaches(message.stream(), message.seq())) continue;
+            if (!reader.onStoredMessage(message, next.mayBeKnown(), () -> fetched.addFirst(next))) return;
+            pass.onShown(next);
+            shown.raise(message.stream(), message.seq());
         }
     }
 }

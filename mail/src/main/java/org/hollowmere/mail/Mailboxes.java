@@ -15,8 +15,9 @@ import java.util.function.Consumer;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.mail.MailFiles.Plan;
+import org.hollowmere.mail.box.FileMail;
+import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.hosts.Token;
@@ -291,8 +292,8 @@ public final class Mailboxes {
         Plan plan = mailbox.plan();
         Token token = plan.token();
         Callable<MailStore> loading = () -> {
-            Storage storage = token == null || caller == null
-                    ? files.openOneCopy(plan)
+            MailStorage storage = token == null || caller == null
+                    ? new FileMail(files.openOneCopy(plan))
                     : files.openHosted(plan, token, caller.network(), caller.hangUp());
             var store = new MailStore(storage);
             openStores.add(store);
@@ -341,8 +342,8 @@ public final class Mailboxes {
         long time = loop.clock().now();
         LastWork erase = store -> {
             store.setDropOpen(false);
-            if (!store.isEmpty()) throw new NotEmpty(); // A batch may have been stored since the first look.
-            store.eraseLeftovers(time);
+            if (!store.isEmpty(time)) throw new NotEmpty(); // A batch may have been stored since the first look.
+            store.eraseLeftovers();
             store.close();
             files.delete(name);
         };

@@ -31,4 +31,9 @@ interface DestinationBinding {
     default void onFlushed() {}
 
     void close();
+
+    /** Before a stream is opened under a label of the application's. False if stored mail has come under it. */
+    default boolean takeLabel(String label) {
+        return true;
+    }
 }

@@ -58,6 +58,7 @@ final class LabelledStreams implements Outbox.Listener {
         LabelledStream labelled = find(label, binding);
         if (labelled == null) {
             String name = label.toString();
+            if (to != null && !hasEnded(name) && !binding.takeLabel(name)) retire(name);
             Recipient peer = ended.contains(name) ? null : StreamLabels.isRouters(name) ? binding.answerTo(name) : to;
             if (peer == null) throw whyUnknown(name);
             try {

@@ -94,6 +94,11 @@ final class MailboxBinding implements DestinationBinding, Reader {
     }
 
     @Override
+    public boolean takeLabel(String label) {
+        return cursor.takeLabel(label);
+    }
+
+    @Override
     public @Nullable Stream incoming(String label) {
         return mailbox.liveStream(label);
     }
@@ -233,7 +238,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
         Stream live = mailbox.liveStream(stored.stream());
         boolean hasOtherLabel =
                 live != null && labelledStreams.of(live) != null && labelledStreams.named(stored.stream()) == null;
-        if (posting == null && !hasOtherLabel) return;
+        if ((posting == null || !posting.isInDrop()) && !hasOtherLabel) return;
         origins.putLast(stored.stream(), new Origin(stored.from(), posting == null ? null : posting.replyTo()));
         if (origins.size() > REMEMBERED_SENDERS) origins.pollFirstEntry();
     }

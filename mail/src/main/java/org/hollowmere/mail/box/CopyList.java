@@ -23,12 +23,6 @@ import org.hollowmere.store.wire.Suite;
 record CopyList(long kind, long ballot, List<Named> copies) {
     /** A copy, with the numbers of its stream and its label. So an ack finds its key even after it has expired or been taken back. */
     record Named(KeyPin copy, long stream, long label) {
-        static Named of(KeyPin copy, Parcel parcel, Storage storage) {
-            return new Named(
-                    copy,
-                    numberOf(LabelOwners.streamOf(parcel, storage)),
-                    numberOf(parcel.label().toString()));
-        }
 
         /** One that is detached or has moved, or whose first pin has named it. */
         static Named without(KeyPin copy) {

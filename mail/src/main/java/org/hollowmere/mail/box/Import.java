@@ -29,7 +29,7 @@ public final class Import implements Closeable {
     private final Path file;
     private final Path draft;
     private final LocalStore store;
-    private final OwnRecords positions = new OwnRecords(() -> EPOCH);
+    private final OwnRecords positions = new OwnRecords();
     private final List<Entry> unwritten = new ArrayList<>();
     private final List<MessageKey> keys = new ArrayList<>();
     private @Nullable Parcel parcel;
@@ -51,7 +51,7 @@ public final class Import implements Closeable {
                 && parcel.hasRoomOnDiskFor(message);
         if (parcel == null || !continues) {
             endParcel();
-            parcel = new Parcel(positions.next(0), message.label(), message.from(), UNDATED);
+            parcel = new Parcel(positions.next(0, EPOCH), message.label(), message.from(), UNDATED);
         }
         parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
     }
@@ -84,7 +84,8 @@ public final class Import implements Closeable {
     }
 
     private void endKeys() throws IOException {
-        if (!keys.isEmpty()) add(new Item(new Name(Section.KEYS, positions.next(0)), 0, MessageKey.toBytes(keys)));
+        if (!keys.isEmpty())
+            add(new Item(new Name(Section.KEYS, positions.next(0, EPOCH)), 0, MessageKey.toBytes(keys)));
         keys.clear();
     }
 

@@ -38,6 +38,18 @@ public interface MailStorage extends FactStore, AutoCloseable {
     /** Those of these letters that two hosts do not now say they have. It fetches no bodies. */
     List<Position> notOnTwo(List<Position> letters) throws StorageFailure;
 
+    /** Whether a file has parcels of a batch that failed. No reader is shown them. It does not wait. */
+    default boolean hasUnconfirmed() {
+        return false;
+    }
+
+    default void retractUnconfirmed() throws StorageFailure {}
+
+    /** The network's time. Hosts are reached only once that is certain, so they have no need of the caller's guess. */
+    default long timeOr(long guess) throws StorageFailure {
+        return guess;
+    }
+
     /** Only hosts can keep one. */
     default Optional<? extends Drop> drop() {
         return Optional.empty();

@@ -2,31 +2,39 @@ package org.hollowmere.mail.box;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.mail.box.Storage.Item;
-import org.hollowmere.mail.box.Storage.Name;
-import org.hollowmere.mail.box.Storage.Page;
-import org.hollowmere.mail.box.Storage.Section;
+import java.util.function.Predicate;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.FactStore;
+import org.hollowmere.mail.facts.Ledger;
+import org.hollowmere.mail.facts.LetterFeed;
+import org.hollowmere.mail.facts.MessageName;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.Reading;
+import org.hollowmere.mail.facts.Showing;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.mail.facts.Sweeper;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a mailbox over its {@link Storage}. It begins knowing nothing, and can store mail at once: a message that was
- * sent again is stored too if its key has not been loaded, and is left out when it is read.
+ * One run of a mailbox over its {@link MailStorage}. It begins knowing nothing, and can store mail at once: a message that was
+ * sent again is stored too if its key has not been learned, and is left out when it is read.
  *
- * <p>Batches may be stored side by side, but never two that have the same stream. Beside them, one thread may read and one
- * may remove.
+ * <p>Batches may be stored side by side, but never two that have the same stream. Beside them, one thread may acknowledge, and any
+ * may read or sweep.
  */
 public final class MailStore implements AutoCloseable {
     /** A message this close to its deadline is not stored, so that a write hardly ever ends after a deadline. */
@@ -35,28 +43,31 @@ public final class MailStore implements AutoCloseable {
     /** A batch may pass this only if it has one message. Each counts {@link Arrival#size}. */
     public static final int MAX_BATCH_BYTES = Storage.MAX_BYTES / 2;
 
-    /** Each may have a parcel and a note, with a label of up to a kilobyte in both. */
+    /** Each may have a parcel and a label's fact, with a label of up to a kilobyte in both. */
     public static final int MAX_BATCH_STREAMS = 128;
 
-    private static final long SWEEP_EVERY_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long FLOOR_EVERY_MILLIS = Duration.ofHours(1).toMillis();
 
-    /** Far longer than an epoch of any writer, and than clocks differ. */
-    private static final long COMPACT_AFTER_MILLIS = Duration.ofDays(2).toMillis();
+    /** Beyond so many, one search for the letters of acks goes on to the end. */
+    private static final int MAX_UNMET = 1024;
 
     /**
-     * A message that is to be stored.
+     * What the messages of one incoming stream share.
      *
      * @param readerCameAt if a reader chose the label, the network's time at which it connected. Otherwise 0.
-     * @param lastParcel the last of its stream that was confirmed. All messages of the stream share it.
+     * @param header that of its first message
+     * @param lastParcel the last that was confirmed
      */
-    public record Arrival(
-            StoredMessage stored,
-            byte[] key,
-            Deadline deadline,
-            long readerCameAt,
-            AtomicReference<Position> lastParcel) {
+    public record Inflow(long readerCameAt, byte[] header, AtomicReference<Position> lastParcel) {
+        public Inflow(long readerCameAt, byte[] header) {
+            this(readerCameAt, header, new AtomicReference<>(Position.START));
+        }
+    }
+
+    /** A message that is to be stored. */
+    public record Arrival(StoredMessage stored, byte[] key, Deadline deadline, Inflow inflow) {
         public Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
-            this(stored, key, deadline, 0, new AtomicReference<>(Position.START));
+            this(stored, key, deadline, new Inflow(0, new byte[0]));
         }
 
         public int size() {
@@ -64,21 +75,14 @@ public final class MailStore implements AutoCloseable {
         }
     }
 
-    /**
-     * A message for a reader.
-     *
-     * @param number it counts from 1, in the order in which this run first read its own mail. It is 0 for any other run's.
-     * @param mayBeKnown whether another router may have shown it before this reader came
-     */
-    public record Shown(StoredMessage message, long number, boolean mayBeKnown) {}
+    /** A message for a reader. */
+    public record Shown(StoredMessage message, MessageName name, boolean mayBeKnown) {}
 
-    public enum AckResult {
-        DONE,
-        /** No stored message has that name. */
-        NOTHING,
-        /** Its label may mean another stream than the one that is stored, so nothing was erased. */
-        AMBIGUOUS
-    }
+    /** The reader on that pass has everything up to {@code seq} under that label. */
+    public record Ack(Pass pass, String label, long seq) {}
+
+    /** @param failure why a file may still hold the text that it names. It is not shown again all the same. */
+    public record AckResult(Acks.Result result, @Nullable StorageFailure failure) {}
 
     public enum Verdict {
         /** Durable: stored now, or earlier under the same key. */
@@ -105,234 +109,122 @@ public final class MailStore implements AutoCloseable {
         }
     }
 
-    /** One reader's way through the mail: first that of other runs, and then this run's as it comes. */
+    /** One connection's way through the mail. */
     public final class Pass {
-        private final long id;
-        private final Lineup direct;
-        private final Lineup inDrop;
+        private final long startedAt = Platform.current().nanoTime();
         private final long ownBefore = own.count();
-        private volatile boolean hasMetOldParcels;
-        private volatile boolean hasMetOldLetters;
-        private long looks = -1;
-        private boolean inOthers;
-        private Position after = Position.START;
-        private long ownUpTo;
-        private final Drop.@Nullable Walk letters =
-                storage.drop().map(Drop::walk).orElse(null);
+        private final Queue<MessageName> given = new ConcurrentLinkedQueue<>();
+        private final Reading reading;
 
-        private Pass(long id) {
-            this.id = id;
-            direct = new Lineup(id, storage, scratch, parcels, keys, election);
-            inDrop = new Lineup(id, storage, scratch, parcels, keys, election);
+        /** By the network's time, once it has read. */
+        private long beganAt;
+
+        private Pass(long cameAt) {
+            reading = new Reading(ledger, new Scratch(), new Asker(own.writer(), cameAt), this::isNew);
         }
 
-        /** As {@link #read}, for the drop. A second thread may do this, so that neither kind of mail waits for the other. */
-        public List<Shown> readDrop() throws StorageFailure {
-            if (letters == null) return List.of();
-            return checked(() -> {
-                load();
-                List<Shown> found =
-                        inDrop.next(() -> letters.step(new DropIndexer(parcels, id, inDrop, hasMetOldParcels)));
-                hasMetOldLetters = letters.hasReachedEnd();
-                return found;
+        /** The next few messages; none if the reader has seen all that can be shown for now. */
+        public List<Shown> read(long networkTime) throws StorageFailure {
+            return inTurn(readings, () -> {
+                begin();
+                long elapsed =
+                        Futures.since(startedAt).toMillis(); // First, so that a pause can only make the start later.
+                long now = storage.timeOr(networkTime);
+                if (beganAt == 0) beganAt = now - elapsed;
+                return reading.next(now).stream().map(MailStore::shown).toList();
+            });
+        }
+
+        /**
+         * The labels of stored messages that a reader chose, and not the router.
+         *
+         * @param mayCall if not, they are as this run last heard
+         */
+        public List<String> readersLabels(int limit, boolean mayCall) throws StorageFailure {
+            if (!mayCall && ledger.hasListed()) return checked(() -> ledger.readersLabels(limit));
+            return inTurn(readings, () -> {
+                begin();
+                return ledger.readersLabels(limit);
             });
         }
 
         /** The reader has been given it, and not only this pass. It does not wait. */
-        public void onShown(StoredMessage message) {
-            Labels known = labels;
-            if (known != null && known.pass == id) known.shown.raise(message.stream(), message.seq());
+        public void onShown(Shown message) {
+            given.add(message.name);
         }
 
-        /** Whether {@link #readDrop} may have left work for {@link #read}. It does not wait. */
-        public boolean mayLackOriginal() {
-            return inDrop.mayLackOriginal();
+        /** Its methods that do not wait. */
+        public Reading reading() {
+            return reading;
         }
 
-        /** Whether mail waits because the hosts refuse pins. It does not wait. */
-        public boolean isHeldUp() {
-            return direct.isHeldUp() || inDrop.isHeldUp();
-        }
-
-        public boolean hasShown(String label, long seq) {
-            Labels known = labels;
-            return known != null && known.pass == id && known.shown.reaches(label, seq);
-        }
-
-        /** Has the next read ask the hosts for the drop's new letters. Any thread may call it. */
-        public void poll() {
-            if (letters != null) letters.poll();
-        }
-
-        /** As {@link Drop.Walk#follow}, until it is ended. */
-        public void follow(Runnable onNews) {
-            if (letters != null) letters.follow(onNews);
-        }
-
-        public void end() {
-            if (letters != null) letters.close();
-        }
-
-        /** Another router has the same keys, and may have stored mail. Any thread may call it. */
-        public void lookAgain() {
-            MailStore.this.lookAgain();
-        }
-
-        /** The next few messages; none if the reader has seen them all. */
-        public List<Shown> read() throws StorageFailure {
-            return checked(() -> {
-                List<Shown> found = direct.next(this::readPage);
-                if (recovery != null && found.isEmpty() && !hasBegunToClose.getAndSet(true)) {
-                    unlessRefused(() -> {
-                        recovery.closeAsListed();
-                        return true;
-                    });
-                }
-                return found;
-            });
-        }
-
-        private boolean readPage() throws StorageFailure, Malformed {
-            long wanted = looksWanted.get();
-            if (looks < wanted && !inOthers) {
-                load();
-                looks = wanted;
-                inOthers = true;
-                after = Position.START;
-            }
-            if (inOthers) {
-                after = list(after, id, false, this::show);
-                inOthers = !after.equals(Position.START);
+        /** Once its acks have been carried out. It does not wait. */
+        public void close() {
+            reading.stop();
+            var _ = Background.start(() -> inTurn(readings, () -> {
+                reading.close();
                 return true;
-            }
-            long upTo = own.settledUpTo();
-            hasMetOldParcels = ownUpTo >= ownBefore;
-            if (ownUpTo >= upTo) {
-                if (!direct.lacksOriginal() && !inDrop.lacksOriginal()) return false;
-                listAgain(); // Another router has stored it.
-                return true;
-            }
-            List<Parcel> kept = own.take(ownUpTo, upTo);
-            if (kept == null) upTo = listOwn(upTo);
-            else for (Parcel parcel : kept) show(parcel);
-            ownUpTo = upTo;
-            ownIndexedUpTo = Math.max(ownIndexedUpTo, upTo);
-            return true;
+            }));
+            ended.add(given);
         }
 
-        private void show(Parcel parcel) throws StorageFailure {
-            Object label = labelsFor(id).owners.labelOf(parcel);
-            boolean isNew = own.has(parcel.position()) && parcel.position().count() > ownBefore;
-            direct.add(parcel, new Lineup.Context(label, isNew, hasMetOldLetters, null));
+        private void begin() throws StorageFailure {
+            noteGiven();
+            reading.listIfDue();
+            quota.onLoaded();
         }
 
-        private long listOwn(long upTo) throws StorageFailure, Malformed {
-            List<Position> hidden = own.hidden();
-            Position end = own.at(upTo);
-            for (Position from = own.at(ownUpTo); ; ) {
-                Page page = storage.list(Section.PARCELS, from);
-                long reached = ownUpTo;
-                for (Item item : page.items()) {
-                    from = item.name().position();
-                    if (!own.has(from) || from.count() > upTo) continue;
-                    reached = from.count();
-                    if (!hidden.contains(from)) show(Parcel.of(item));
-                }
-                if (!page.more() || from.compareTo(end) >= 0) return upTo;
-                if (reached > ownUpTo) return reached;
-            }
+        private void noteGiven() {
+            for (Queue<MessageName> earlier; (earlier = ended.peek()) != null; ended.remove(earlier))
+                ledger.onGiven(List.copyOf(earlier));
+            reading.onGiven(given);
+        }
+
+        /** A file has no other reader, and this run knows what it has shown. */
+        private boolean isNew(StoredLetter letter) {
+            Position at = letter.position();
+            if (at.isInDrop()) return 1000 * at.began() - Acks.CLOCK_MILLIS > beganAt;
+            return at.writer() == own.writer() && (at.count() > ownBefore || !storage.isRemote());
         }
     }
 
-    @FunctionalInterface
-    interface Work<T> {
-        T run() throws StorageFailure, Malformed;
-    }
+    private final MailStorage storage;
+    private final Scratch scratch = new Scratch();
+    private final OwnRecords own = new OwnRecords();
+    private final KeyQuota quota;
+    private final Ledger ledger;
+    private final Sweeper sweeper;
+    private final Turns readings = new Turns();
+    private final Turns sweeps = new Turns();
+    private final Turns indexing = new Turns();
 
-    @FunctionalInterface
-    private interface ParcelReader {
-        void take(Parcel parcel) throws StorageFailure;
-    }
+    /** What the last readers were given, until the ledger has been told. */
+    private final Queue<Queue<MessageName>> ended = new ConcurrentLinkedQueue<>();
 
-    private final class Everything implements AckSearch.Listing {
-        @Override
-        public void begin() throws StorageFailure, Malformed {
-            reload();
-        }
+    /** What acks have named in letters that this run has not met. */
+    private final Set<MessageName> unmet = ConcurrentHashMap.newKeySet();
 
-        @Override
-        public void reloadKeys() throws StorageFailure {
-            MailStore.this.reloadKeys();
-        }
+    /** Of a file: the letters that it has yet to meet. */
+    private @Nullable LetterFeed unindexed;
 
-        @Override
-        public LabelOwners currentLabels() throws StorageFailure {
-            storage.forget(Section.NOTES);
-            return new LabelOwners(storage, own, keys, reader);
-        }
+    private volatile boolean isIndexed;
+    private volatile boolean hasSweepDue;
+    private volatile boolean awaitsThirdHost;
+    private volatile long flooredAt;
 
-        /** Another router may have shown this run's mail. */
-        @Override
-        public Position index(Position after) throws StorageFailure, Malformed {
-            if (!storage.isRemote() && hasIndexedOthers) return Position.START;
-            return list(after, 0, storage.isRemote(), parcels::add);
-        }
-    }
-
-    private record Labels(long pass, LabelOwners owners, StreamMarks shown) {}
-
-    private final Storage storage;
-    private final Scratch scratch = new Scratch(
-            KeyIndex.KEYS,
-            Originals.CHOSEN,
-            Originals.DETACHED,
-            Originals.NAMED,
-            Originals.BY_LABEL,
-            KeyIndex.RECORDS,
-            ParcelIndex.PARCELS,
-            ParcelIndex.BY_STREAM,
-            ParcelIndex.REPEATS,
-            ParcelIndex.GAPS,
-            ParcelIndex.SPENT,
-            ParcelIndex.ERASED,
-            NoteIndex.NOTES);
-    private final Originals originals = new Originals(scratch);
-    private final NoteIndex notes = new NoteIndex(scratch);
-    private final OwnRecords own;
-    private final KeyIndex keys;
-    private final ParcelIndex parcels;
-    private final Election election;
-    private final Retraction retraction;
-    private final AckSearch search;
-    private final @Nullable LogRecovery recovery;
-    private final AtomicLong passes = new AtomicLong();
-    private final AtomicLong looksWanted = new AtomicLong();
-    private final AtomicBoolean hasBegunToClose = new AtomicBoolean();
-    private final Turns loading = new Turns();
-    /** The count of {@link #looksWanted} for which the notes and keys have been loaded. */
-    private volatile long loadedFor = -1;
-
-    private volatile Asker reader;
-    private volatile @Nullable Labels labels;
-    private volatile boolean hasIndexedOthers;
-    private volatile long ownIndexedUpTo;
-    private volatile Position warmUpTo = Position.START;
-    private volatile long sweptAt;
-
-    public MailStore(Storage storage) {
+    public MailStore(MailStorage storage) {
         this.storage = storage;
-        own = new OwnRecords(() -> Math.max(Import.EPOCH, storage.newestEpoch()) + 1);
-        reader = own.reader(0);
-        keys = new KeyIndex(storage, scratch, originals);
-        retraction = new Retraction(storage, keys);
-        parcels = new ParcelIndex(storage, scratch, own);
-        election = new Election(storage, originals, keys, this::reloadKeys);
-        recovery =
-                storage instanceof LogRecovery.Hosts hosts ? new LogRecovery(hosts, own, originals, retraction) : null;
-        search = new AckSearch(storage, own, parcels, keys, originals, new Everything());
+        quota = new KeyQuota(storage.quotaBytes());
+        ledger = new Ledger(
+                storage, scratch, !storage.isRemote(), Platform.current().random(), quota::onDone);
+        sweeper = new Sweeper(ledger);
     }
 
-    public Storage storage() {
+    public MailStore(Storage file) {
+        this(new FileMail(file));
+    }
+
+    public MailStorage storage() {
         return storage;
     }
 
@@ -348,76 +240,96 @@ public final class MailStore implements AutoCloseable {
 
     /** The same, with a clock that runs on while the batch waits for its thread, as the deadlines do. */
     public List<Verdict> store(List<Arrival> arrivals, LongSupplier networkTime, Consumer<StorageFailure> onTrouble) {
-        var intake = new Intake(storage, own, keys, networkTime);
-        List<Verdict> verdicts = intake.store(arrivals, onTrouble);
-
+        var intake = new Intake(storage, own, ledger, quota, networkTime);
+        List<Verdict> verdicts = Collections.nCopies(arrivals.size(), Verdict.DISK_FULL);
         try {
-            for (Parcel parcel : intake.confirmed()) keys.onConfirmed(parcel.keyed());
-        } catch (StorageFailure e) {
-            onTrouble.accept(e);
+            verdicts = intake.store(arrivals, onTrouble);
+            // A file's letters must be met in their order.
+            if (storage.isRemote() || isIndexed)
+                for (Parcel parcel : intake.confirmed()) ledger.meet(parcel.toLetter(storage.isRemote()));
+        } catch (Scratch.Failed e) {
+            onTrouble.accept(e.failure);
         }
         return verdicts;
     }
 
-    public boolean hasUnconfirmed() {
-        return !own.retracted().isEmpty();
-    }
-
-    public boolean hasFewUnconfirmed() {
-        return own.retracted().size() < Storage.MAX_RECORDS;
-    }
-
-    /** Erases what batches that failed may have left. Meanwhile no reader is shown it. */
-    public void retractUnconfirmed() throws StorageFailure {
-        for (List<Name> names = own.retracted(); !names.isEmpty(); names = own.retracted()) {
-            retraction.takeBack(names, own.notesAmong(names));
-            own.onErased(names);
-        }
-    }
-
-    /** Loads the keys, and looks at the oldest mail. Storing does not need it, but then has fewer repeated messages to store. */
-    public boolean warmUp() throws StorageFailure {
-        return checked(() -> {
-            load();
-            if (!hasIndexedOthers) warmUpTo = list(warmUpTo, 0, false, parcels::add);
-            return hasIndexedOthers;
+    /** Learns the facts, and frees what an earlier run has left. Storing does not need it, but then stores fewer repeats. */
+    public void warmUp() throws StorageFailure {
+        checked(() -> {
+            ledger.list(false);
+            quota.onLoaded();
+            if (!storage.isRemote()) index();
+            else meetUntil(hasErased -> !hasErased);
+            return sweep(false);
         });
     }
 
-    /** For a reader that opens no streams. */
-    public Pass newPass() {
-        return newPass(0);
-    }
-
-    /** For the reader that connected at that time, as the {@link Arrival}s on its own streams say. */
+    /** For the reader that connected at that time, as the {@link Inflow}s of its own streams say. It does not wait. */
     public Pass newPass(long readerCameAt) {
-        reader = own.reader(readerCameAt);
-        own.keep(true);
-        return new Pass(passes.incrementAndGet());
+        return new Pass(readerCameAt);
     }
 
-    /** Another router has the same keys, and may have stored or acknowledged mail. Any thread may call it. */
-    public void lookAgain() {
-        if (recovery != null) recovery.reopen();
-        listAgain();
+    /** Writes acks. With hosts that frees no room yet. A file is swept at once, since it must not hold the text afterwards. */
+    public List<AckResult> acknowledge(List<Ack> acks, long networkTime) throws StorageFailure {
+        return checked(() -> {
+            acks.stream().map(Ack::pass).distinct().forEach(Pass::noteGiven);
+            List<Acks.Request> requests = acks.stream()
+                    .map(it -> new Acks.Request(it.pass.reading, it.label, it.seq))
+                    .toList();
+            if (!ledger.hasListed() && !storage.isRemote()) ledger.list(false);
+            if (!storage.isRemote() && !Acks.areOfWhatWasGiven(ledger, requests)) index();
+            long keysBefore = quota.records();
+            Acks.Outcome outcome = Acks.write(ledger, requests, own.writer(), storage.timeOr(networkTime));
+            if (storage.isRemote()) {
+                if (unmet.size() <= MAX_UNMET) unmet.addAll(outcome.unmet());
+                hasSweepDue = true;
+                return outcome.results().stream()
+                        .map(it -> new AckResult(it, null))
+                        .toList();
+            }
+            StorageFailure failure = sweepFile(keysBefore);
+            var results = new ArrayList<AckResult>();
+            for (int i = 0; i < acks.size(); i++) {
+                boolean isLeft = failure != null && holds(outcome.letters().get(i));
+                results.add(new AckResult(outcome.results().get(i), isLeft ? failure : null));
+            }
+            return results;
+        });
     }
 
-    /** Whether another run's mail may still turn up, so that a reader needs {@link #closeOtherLogs}. It does not wait. */
-    public boolean hasOpenLogs() {
-        return recovery != null && recovery.isOpen();
+    /** Whether {@link #sweep} may have work. */
+    public boolean needsSweep() throws StorageFailure {
+        return hasSweepDue || checked(sweeper::hasWork);
     }
 
-    /** A step of the {@link LogRecovery}, after which a pass may have more to read. False if the hosts will take no more. */
-    public boolean closeOtherLogs() throws StorageFailure {
-        return recovery != null
-                && unlessRefused(() -> {
-                    recovery.close(this::listAgain);
-                    return true;
-                });
+    /** Whether the last sweep has left room that it could free if all three hosts were heard. It does not wait. */
+    public boolean awaitsThirdHost() {
+        return awaitsThirdHost;
     }
 
-    public void onReaderGone() {
-        own.keep(false);
+    /** Frees the room of what is acknowledged. Returns whether it has erased a letter. */
+    public boolean sweep(boolean asksThirdHost) throws StorageFailure {
+        hasSweepDue = false;
+        if (!ledger.hasListed()) checked(() -> ledger.list(false));
+        boolean hasErased = sweepWhatIsMet(asksThirdHost);
+        List<MessageName> sought = List.copyOf(unmet);
+        if (sought.isEmpty()) return hasErased;
+        checked(() -> {
+            meetUntil(_ -> sought.size() <= MAX_UNMET && sought.stream().allMatch(ledger::hasMet));
+            return true;
+        });
+        sought.forEach(unmet::remove);
+        return sweepWhatIsMet(asksThirdHost) || hasErased;
+    }
+
+    /** Only when the time is certain. Once an hour it lets the storage forget what is old. */
+    public void raiseFloor(long networkTime) throws StorageFailure {
+        if (Math.abs(networkTime - flooredAt) <= FLOOR_EVERY_MILLIS || !(storage.isRemote() || isIndexed)) return;
+        flooredAt = networkTime;
+        inTurn(sweeps, () -> {
+            sweeper.raiseFloor(Math.min(networkTime, Platform.current().wallClock()));
+            return true;
+        });
     }
 
     /** Returns once its drop takes letters, or else refuses them. Without hosts it has none. */
@@ -427,99 +339,20 @@ public final class MailStore implements AutoCloseable {
         else if (drop != null) drop.shut();
     }
 
-    /** The labels of stored messages that a reader chose, and not the router. */
-    public List<String> readersLabels(int limit) throws StorageFailure {
-        return new ArrayList<>(labelsFor(passes.get()).owners.labels(limit));
-    }
-
-    /** Whether {@link #remove} has work even without an ack. */
-    public boolean hasSpentParcels() throws StorageFailure {
-        return !parcels.spent().isEmpty();
-    }
-
-    /**
-     * Carries out acks: for each label, up to that {@code seq}.
-     *
-     * @param shownUpTo the highest {@link Shown#number} that readers here have seen
-     */
-    public Map<String, AckResult> remove(Map<String, Long> acks, long shownUpTo, long networkTime)
-            throws StorageFailure {
-
-        return checked(() -> {
-            load();
-            var removal = new Removal(storage, scratch, own, keys, parcels, election, networkTime);
-            Labels known = labelsFor(0); // They may be the last of a reader whose successor has come.
-            Map<String, AckResult> results =
-                    search.carryOut(acks, new AckSearch.Reader(known.owners, known.shown, shownUpTo), removal);
-            removal.finish();
-            return results;
-        });
-    }
-
-    /** After {@link #remove} has failed: the {@code seq} below which that label's mail is gone all the same. Hosts cannot be asked then. */
-    public long erasedBelow(String label) throws StorageFailure {
-        if (storage.isRemote()) return 0;
-        String stream = labelsFor(0).owners.streamInFileUnder(label).orElse(null);
-        return stream == null ? 0 : parcels.erasedBelow(stream);
-    }
-
-    /**
-     * For one thread at a time, and only when the time is certain: once an hour, erases old keys and compacts the storage. A key is
-     * needed for as long as a message that repeats it may be waiting, so all mail must have been seen.
-     */
-    public void sweep(long networkTime) {
-        if (!hasIndexedOthers || Math.abs(networkTime - sweptAt) <= SWEEP_EVERY_MILLIS) return;
-        long unseen = own.oldestAfter(ownIndexedUpTo, networkTime);
-        sweptAt = networkTime;
+    /** Whether it holds no message that a reader would be shown, now or once a host is back. It does no harm to a reader. */
+    public boolean isEmpty(long networkTime) throws StorageFailure {
+        var pass = new Pass(-1);
         try {
-            if (storage instanceof LogRecovery.Hosts hosts) unseen = oldestAtOr(hosts, unseen);
-            Drop drop = storage.drop().orElse(null);
-            long oldest = parcels.oldestOr(drop == null ? unseen : drop.oldestOr(unseen));
-            for (List<Name> names = keys.expiredBy(oldest); !names.isEmpty(); names = keys.expiredBy(oldest)) {
-                storage.erase(names);
-                keys.onErased(names);
-            }
-            keys.forgetExpiredBy(oldest);
-            storage.compact(Math.min(networkTime, Platform.current().wallClock()) - COMPACT_AFTER_MILLIS);
-        } catch (StorageFailure _) {
-            // An expired key is ignored wherever it is left, and the next sweep tries again.
+            return pass.read(networkTime).isEmpty() && !pass.reading.lacksLetter();
+        } finally {
+            pass.close();
         }
     }
 
-    /** Whether it holds no message that a reader would be shown. There must be no reader. */
-    public boolean isEmpty() throws StorageFailure {
-        return isEmpty(passWithoutReader());
-    }
-
-    /** It does no harm to a reader that comes later. It does not wait. */
-    public Pass passWithoutReader() {
-        if (storage.isRemote()) listAgain();
-        return new Pass(passes.incrementAndGet());
-    }
-
-    public boolean isEmpty(Pass pass) throws StorageFailure {
-        return pass.read().isEmpty()
-                && pass.readDrop().isEmpty()
-                && storage.drop().filter(Drop::lacksLetter).isEmpty();
-    }
-
-    /** Of a mailbox that is being deleted: its keys and notes. Mail that has come meanwhile is left, and then so are they. */
-    public void eraseLeftovers(long networkTime) throws StorageFailure {
-        retractUnconfirmed();
-        remove(Map.of(), 0, networkTime);
-        if (hasNotedMail()) return;
-        for (Section section : List.of(Section.KEYS, Section.NOTES)) {
-            storage.forEachPage(section, items -> {
-                if (hostsHaveParcels()) return; // Only now does that show that none of these is about new mail.
-                for (int from = 0; from < items.size(); from += Storage.MAX_RECORDS) {
-                    storage.erase(items.stream()
-                            .skip(from)
-                            .limit(Storage.MAX_RECORDS)
-                            .map(Item::name)
-                            .toList());
-                }
-            });
-        }
+    /** Of a mailbox that is being deleted, and is empty. Mail that has come meanwhile is left, and then so are the keys. */
+    public void eraseLeftovers() throws StorageFailure {
+        sweep(true);
+        storage.forgetKeys();
     }
 
     @Override
@@ -528,149 +361,79 @@ public final class MailStore implements AutoCloseable {
         scratch.close();
     }
 
-    /** For a new reader, since another router may have come and gone unnoticed. Any thread may call it. */
-    public void listAgain() {
-        storage.forgetWhatIsKnown();
-        looksWanted.incrementAndGet();
-    }
-
-    /** Another router may have stored mail unnoticed, and a silent host may have the only honest copy. */
-    private static long oldestAtOr(LogRecovery.Hosts hosts, long time) throws StorageFailure {
-        LogRecovery.Survey first = hosts.survey(Section.PARCELS, Position.START);
-        long oldest = first.isOfAll() ? time : 0;
-        for (Item item : first.page().items()) {
-            Parcel parcel = checked(() -> Parcel.of(item));
-            oldest = Math.min(
-                    oldest, Math.min(parcel.storedAt(), 1000 * parcel.position().began()));
-        }
-        return oldest;
-    }
-
-    private boolean hostsHaveParcels() throws StorageFailure {
-        return storage instanceof LogRecovery.Hosts hosts
-                && !hosts.fetchParcels(Position.START).items().isEmpty();
-    }
-
-    private boolean hasNotedMail() throws StorageFailure {
-        var found = new AtomicBoolean();
-        storage.forEachPage(Section.NOTES, items -> {
-            for (Item note : items)
-                found.set(found.get() || storage.holds(note.name().position()));
+    private boolean sweepWhatIsMet(boolean asksThirdHost) throws StorageFailure {
+        return inTurn(sweeps, () -> {
+            boolean hasErased = sweeper.sweep(asksThirdHost);
+            awaitsThirdHost = sweeper.awaitsThirdHost();
+            return hasErased;
         });
-        return found.get();
     }
 
-    /** Fetches the notes and keys, unless it has since they were last in doubt. */
-    private void load() throws StorageFailure, Malformed {
-        if (loadedFor == looksWanted.get()) return;
-        try (var _ = loading.take()) {
-            long wanted = looksWanted.get();
-            if (loadedFor == wanted) return;
-            fetchNotesAndKeys();
-            loadedFor = wanted;
-        }
-    }
-
-    private void reload() throws StorageFailure, Malformed {
-        try (var _ = loading.take()) {
-            storage.forgetWhatIsKnown();
-            fetchNotesAndKeys();
-        }
-    }
-
-    private void reloadKeys() throws StorageFailure {
-        try (var _ = loading.take()) {
-            storage.forget(Section.KEYS);
-            keys.load();
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
-    }
-
-    /** A note counts only once the keys are there, which say what its ack did not name. */
-    private void fetchNotesAndKeys() throws StorageFailure, Malformed {
-        var ofAcks = new ArrayList<Item>();
-        storage.forEachPage(Section.NOTES, items -> {
-            for (Item item : items) {
-                if (item.version() == 0) notes.add(item);
-                else ofAcks.add(item);
-            }
-        });
-        if (recovery != null) recovery.onNotesLoaded();
-        keys.load();
-        for (Item item : ofAcks) notes.add(item);
-    }
-
-    /** As they were when that pass began, or a later one. */
-    private Labels labelsFor(long pass) throws StorageFailure {
-        Labels known = labels;
-        if (known != null && known.pass >= pass) return known;
-        try (var _ = loading.take()) {
-            known = labels;
-            if (known != null && known.pass >= pass) return known;
-            known = new Labels(pass, new LabelOwners(storage, own, keys, reader), new StreamMarks());
-            labels = known;
-            return known;
-        }
-    }
-
-    /** Reads a page of other runs' parcels, and maybe this one's. Returns where to go on, or the start once there are no more. */
-    private Position list(Position after, long pass, boolean withOwn, ParcelReader reader)
-            throws StorageFailure, Malformed {
-        Page page = storage.list(Section.PARCELS, after);
-        var found = new ArrayList<Parcel>();
-        var others = new ArrayList<Item>();
-        for (Item item : page.items()) {
-            if (!own.has(item.name().position())) others.add(item);
-            else if (withOwn) found.add(Parcel.of(item));
-        }
-        if (recovery == null) {
-            for (Item item : others) found.add(confirmed(Parcel.of(item)));
-        } else {
-            found.addAll(recovery.admit(others));
-            Position skipped =
-                    recovery.firstStored(parcels.unmetBefore(found, pass)).orElse(null);
-            if (skipped != null) {
-                storage.forget(Section.PARCELS);
-                // None of this page has been taken. The start itself would mean the end.
-                Position again = after.equals(Position.START) ? after.withCount(1) : after;
-                return again.compareTo(skipped.withCount(0)) < 0 ? again : skipped.withCount(0);
-            }
-        }
-        for (Parcel parcel : found) {
-            reader.take(parcel);
-            if (!parcel.previous().equals(Position.START)) keys.onConfirmed(parcels.keyedIn(parcel.previous()));
-        }
-        if (!page.more()) {
-            if (recovery != null) recovery.onAllListed();
-            hasIndexedOthers = true;
-            return Position.START;
-        }
-        Position last = page.items().getLast().name().position();
-        return own.has(last) && !withOwn ? last.withCount(Long.MAX_VALUE) : last;
-    }
-
-    /** A file has no mail that an earlier run can still take back. */
-    private Parcel confirmed(Parcel parcel) throws StorageFailure {
-        keys.onConfirmed(parcel.keyed());
-        return parcel;
-    }
-
-    /** Mail must be readable even at hosts that have no room left for anything, or it could never be erased. */
-    static boolean unlessRefused(Work<Boolean> write) throws StorageFailure {
+    /** A repeat of what has become done may be anywhere in the file. Returns why some text may be left. */
+    private @Nullable StorageFailure sweepFile(long keysBefore) throws StorageFailure {
         try {
-            return checked(write);
+            sweepWhatIsMet(true);
+            if (quota.records() != keysBefore && !isIndexed) {
+                index();
+                sweepWhatIsMet(true);
+            }
+            return null;
         } catch (StorageFailure e) {
-            if (!e.isRefusal()) throw e;
-            return false;
+            if (e.kind() != StorageFailure.Kind.DISK_FULL || hasFailed()) throw e;
+            return e;
         }
     }
 
-    static <T> T checked(Work<T> work) throws StorageFailure {
+    private boolean holds(@Nullable Position letter) throws StorageFailure {
+        return letter == null || storage.find(List.of(letter)).get(letter) instanceof FactStore.Finding.Stored;
+    }
+
+    /** Meets all letters of a file, once its facts are known. From then on each new one is met as it is stored. */
+    private void index() throws StorageFailure {
+        if (isIndexed) return;
+        try (var _ = indexing.take()) {
+            LetterFeed feed = unindexed != null ? unindexed : storage.letters();
+            unindexed = feed;
+            while (meet(feed.next())) {}
+            isIndexed = true;
+            while (meet(feed.next())) {}
+        }
+    }
+
+    /** Goes through the hosts' letters from the oldest on, and sweeps after each page. */
+    private void meetUntil(Predicate<Boolean> isEnough) throws StorageFailure {
+        try (LetterFeed feed = storage.letters()) {
+            while (meet(feed.next()) && !isEnough.test(sweepWhatIsMet(false))) {}
+        }
+    }
+
+    private boolean meet(List<StoredLetter> letters) {
+        letters.forEach(ledger::meet);
+        return !letters.isEmpty();
+    }
+
+    private static Shown shown(Showing it) {
+        StoredLetter letter = it.letter();
+        var posting = new StoredMessage.Posting(
+                letter.heading(), letter.position().isInDrop(), letter.label(), it.followsGap());
+        return new Shown(
+                new StoredMessage(
+                        it.label(), it.name().seq(), letter.from(), it.part().data(), posting),
+                it.name(),
+                it.mayBeKnown());
+    }
+
+    private static <T> T inTurn(Turns turns, Background.Call<T> work) throws StorageFailure {
+        try (var _ = turns.take()) {
+            return checked(work);
+        }
+    }
+
+    private static <T> T checked(Background.Call<T> work) throws StorageFailure {
         try {
-            return work.run();
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
+            return work.make();
+        } catch (Scratch.Failed e) {
+            throw e.failure;
         }
     }
 }

@@ -4,13 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.LongPredicate;
-import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
@@ -35,6 +32,9 @@ import org.sqlite.SQLiteException;
 public final class OneCopyStorage implements Storage {
     /** Even erasing goes through SQLite's journal, so a mailbox that filled its disk could never be emptied. */
     private static final long KEPT_FREE_BYTES = 3 << 19;
+
+    /** The epoch of the records that say how far each writer's parcels have been erased. */
+    public static final long REACHES = 2;
 
     private static final int PAGE_BYTES = 1 << 20;
     public static final String SALVAGE = " Or open the mailbox with \"salvage\": true, which keeps what is intact.";
@@ -150,16 +150,6 @@ public final class OneCopyStorage implements Storage {
     }
 
     @Override
-    public Receipt receipt() {
-        return Receipt.HELD;
-    }
-
-    @Override
-    public boolean isRemote() {
-        return false;
-    }
-
-    @Override
     public Continuity continuity() {
         return stamp.continuity();
     }
@@ -176,54 +166,45 @@ public final class OneCopyStorage implements Storage {
 
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
     @Override
-    public synchronized Map<Position, StorageFailure> append(
-            List<Item> items, Map<Position, Deadline> deadlines, long networkTime) throws StorageFailure {
-        return explaining(file, () -> {
-            retractUnconfirmed();
-            List<Entry> entries = items.stream().map(LocalRecords::entry).toList();
-            requireRoomFor(entries.stream().mapToLong(Entry::size).sum());
-            stamp = stamp.storing(
-                    items.stream()
-                            .map(item -> item.name().position())
-                            .distinct()
-                            .toList(),
-                    networkTime);
-            commit(stamp, entries, List.of());
-            if (deadlines.values().stream().anyMatch(Deadline::hasPassed)) throw StorageFailure.late();
-            commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
-            return Map.of();
-        });
-    }
-
-    /** What a note says is acknowledged is erased from its parcel too. */
-    @Override
-    public synchronized void write(List<Item> items) throws StorageFailure {
-        inSteps(items, some -> {
-            var entries = new ArrayList<Entry>();
-            for (Item item : some) {
-                entries.add(LocalRecords.entry(item));
-                if (item.name().section() == Section.NOTES)
-                    entries.addAll(withoutData(item.name().position(), Note.of(item)::covers));
-            }
-            commit(stamp, entries, List.of());
-        });
-    }
-
-    @Override
-    public synchronized void eraseData(Position parcel, Set<Long> seqs) throws StorageFailure {
+    public synchronized void append(
+            List<Item> parcels, List<Item> labels, Collection<Deadline> deadlines, long networkTime)
+            throws StorageFailure {
+        retractUnconfirmed();
         explaining(file, () -> {
-            commit(stamp, withoutData(parcel, seqs::contains), List.of());
+            List<Entry> entries = entriesOf(parcels);
+            requireRoomFor(entries.stream().mapToLong(Entry::size).sum());
+            List<Position> positions =
+                    parcels.stream().map(it -> it.name().position()).toList();
+            stamp = stamp.storing(positions, networkTime);
+            commit(stamp, entries, List.of());
+            if (deadlines.stream().anyMatch(Deadline::hasPassed)) throw StorageFailure.late();
+            commit(stamp.withUnconfirmed(List.of()), entriesOf(labels), List.of());
+            if (deadlines.stream().noneMatch(Deadline::hasPassed)) return true;
+            stamp = stamp.withUnconfirmed(positions); // A disk stalled, or this process was frozen.
+            throw StorageFailure.late();
+        });
+    }
+
+    @Override
+    public boolean hasUnconfirmed() {
+        return !stamp.unconfirmed().isEmpty();
+    }
+
+    @Override
+    public synchronized void retractUnconfirmed() throws StorageFailure {
+        if (!hasUnconfirmed()) return;
+        erase(stamp.unconfirmed().stream()
+                .map(at -> new Name(Section.PARCELS, at))
+                .toList());
+        explaining(file, () -> {
+            commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
             return true;
         });
     }
 
-    /** Its new record, if it is stored. */
-    private List<Entry> withoutData(Position parcel, LongPredicate seqs) throws IOException, Malformed {
-        Item whole = get(new Name(Section.PARCELS, parcel)).orElse(null);
-        return whole == null
-                ? List.of()
-                : List.of(LocalRecords.entry(
-                        Parcel.of(whole).withoutDataOf(seqs).toItems().getLast()));
+    @Override
+    public synchronized void write(List<Item> items) throws StorageFailure {
+        inSteps(items, some -> commit(stamp, entriesOf(some), List.of()));
     }
 
     @Override
@@ -256,8 +237,8 @@ public final class OneCopyStorage implements Storage {
     }
 
     @Override
-    public synchronized boolean holds(Position parcel) throws StorageFailure {
-        return explaining(file, () -> get(new Name(Section.PARCELS, parcel)).isPresent());
+    public synchronized Optional<Item> get(Name name) throws StorageFailure {
+        return explaining(file, () -> read(name));
     }
 
     @Override
@@ -273,18 +254,14 @@ public final class OneCopyStorage implements Storage {
     synchronized void takeIn(OneCopyStorage spool) throws StorageFailure {
         try (spool) {
             if (spool.continuity().restored()) recordBreak();
-            spool.forEachPage(
-                    Section.PARCELS,
-                    parcels -> spool.erase(explaining(file, () -> {
-                        var items = new ArrayList<Item>();
-                        for (Item parcel : parcels)
-                            items.addAll(Parcel.of(parcel).toItems());
-                        commit(
-                                stamp.withEpoch(spool.newestEpoch()),
-                                items.stream().map(LocalRecords::entry).toList(),
-                                List.of());
-                        return items.stream().map(Item::name).toList();
-                    })));
+            for (Section section : List.of(Section.NOTES, Section.LABELS, Section.PARCELS)) {
+                spool.forEachPage(
+                        section,
+                        items -> spool.erase(explaining(file, () -> {
+                            commit(stamp.withEpoch(spool.newestEpoch()), entriesOf(items), List.of());
+                            return items.stream().map(Item::name).toList();
+                        })));
+            }
         }
         explaining(spool.file, () -> {
             delete(spool.file);
@@ -323,40 +300,39 @@ public final class OneCopyStorage implements Storage {
         }
     }
 
-    private void retractUnconfirmed() throws IOException, Malformed, StorageFailure {
-        if (stamp.unconfirmed().isEmpty()) return;
-        erase(stamp.unconfirmed().stream()
-                .flatMap(at -> List.of(new Name(Section.PARCELS, at), new Name(Section.NOTES, at)).stream())
-                .toList());
-        commit(stamp.withUnconfirmed(List.of()), List.of(), List.of());
+    private static List<Entry> entriesOf(List<Item> items) {
+        return items.stream().map(LocalRecords::entry).toList();
     }
 
     private static List<RecordId> idsOf(List<Name> names) {
         return names.stream().map(LocalRecords::id).toList();
     }
 
+    /** The record with which it remembers the last of a writer's parcels that it has erased. A move needs that. */
+    private static Item reachUpTo(Position parcel) {
+        return new Item(new Name(Section.OWN, new Position(REACHES, parcel.writer(), 0)), parcel.count(), new byte[0]);
+    }
+
     private List<Entry> reachesAfter(List<Name> erased) throws IOException, Malformed {
         var furthest = new LinkedHashMap<Name, Item>();
         for (Name name : erased) {
-            Item reach = Move.reachUpTo(name.position());
+            Item reach = reachUpTo(name.position());
             if (name.section() == Section.PARCELS)
                 furthest.merge(reach.name(), reach, (a, b) -> a.version() > b.version() ? a : b);
         }
         var entries = new ArrayList<Entry>();
         for (Item reach : furthest.values())
-            if (get(reach.name()).map(Item::version).orElse(0L) < reach.version())
+            if (read(reach.name()).map(Item::version).orElse(0L) < reach.version())
                 entries.add(LocalRecords.entry(reach));
         return entries;
     }
 
     private void requireRoomFor(long bytes) throws IOException, StorageFailure {
         if (store.bytesOf(LocalRecords.box(Section.PARCELS)) + bytes > quotaBytes) {
-            throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.")
-                    .withNothingWritten();
+            throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.");
         }
         // Half is left for the journal, and for pages that are not full.
-        if (2 * bytes + KEPT_FREE_BYTES > store.freeBytes())
-            throw cannotUse(file, "its disk is full").withNothingWritten();
+        if (2 * bytes + KEPT_FREE_BYTES > store.freeBytes()) throw cannotUse(file, "its disk is full");
     }
 
     /** The witness is ahead of the file until a new stamp is written, so a crash erases no evidence of a restore. */
@@ -400,11 +376,11 @@ public final class OneCopyStorage implements Storage {
     }
 
     private Stamp readStamp() throws IOException, Malformed {
-        Optional<Item> item = get(Stamp.NAME);
+        Optional<Item> item = read(Stamp.NAME);
         return item.isEmpty() ? Stamp.NONE : Stamp.of(item.get());
     }
 
-    private Optional<Item> get(Name name) throws IOException, Malformed {
+    private Optional<Item> read(Name name) throws IOException, Malformed {
         Optional<byte[]> bytes = store.get(LocalRecords.id(name));
         return bytes.isEmpty() ? Optional.empty() : Optional.of(LocalRecords.item(bytes.get()));
     }

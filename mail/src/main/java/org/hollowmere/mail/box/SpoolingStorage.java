@@ -5,10 +5,11 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.hollowmere.core.stream.Receipt;
+import java.util.stream.Stream;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.Deadline;
@@ -83,16 +84,6 @@ public final class SpoolingStorage implements Storage {
         }
     }
 
-    @Override
-    public Receipt receipt() {
-        return Receipt.HELD;
-    }
-
-    @Override
-    public boolean isRemote() {
-        return false;
-    }
-
     /** It is known once anything has been read. */
     @Override
     public Continuity continuity() {
@@ -117,18 +108,21 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
-    public Map<Position, StorageFailure> append(List<Item> items, Map<Position, Deadline> deadlines, long networkTime)
+    public void append(List<Item> parcels, List<Item> labels, Collection<Deadline> deadlines, long networkTime)
             throws StorageFailure {
         try (var _ = turns.take()) {
             OneCopyStorage target = forNewMail();
-            if (whole != null) return target.append(items, deadlines, networkTime);
-            long bytes = items.stream()
+            if (whole != null) {
+                target.append(parcels, labels, deadlines, networkTime);
+                return;
+            }
+            long bytes = Stream.concat(parcels.stream(), labels.stream())
                             .mapToLong(it -> LocalRecords.entry(it).size())
                             .sum()
                     * ROOM_PER_MAIL;
             try {
                 growBallast(bytes);
-                return target.append(items, deadlines, networkTime);
+                target.append(parcels, labels, deadlines, networkTime);
             } catch (StorageFailure e) {
                 growBallast(0);
                 throw e;
@@ -139,9 +133,15 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
-    public void retract(List<Name> names) throws StorageFailure {
+    public boolean hasUnconfirmed() {
+        OneCopyStorage known = whole;
+        return (known == null ? spool : known).hasUnconfirmed();
+    }
+
+    @Override
+    public void retractUnconfirmed() throws StorageFailure {
         try (var _ = turns.take()) {
-            forNewMail().retract(names);
+            forNewMail().retractUnconfirmed();
         }
     }
 
@@ -156,8 +156,8 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
-    public boolean holds(Position parcel) throws StorageFailure {
-        return awaitWhole().holds(parcel);
+    public Optional<Item> get(Name name) throws StorageFailure {
+        return awaitWhole().get(name);
     }
 
     @Override
@@ -186,7 +186,7 @@ public final class SpoolingStorage implements Storage {
                 out.write(new byte[Math.toIntExact(Math.max(0, ROOM_FOR_A_COMMIT - ballastBytes) + bytes)]);
             }
         } catch (IOException e) {
-            throw OneCopyStorage.cannotUse(ballast, Problem.describe(e)).withNothingWritten();
+            throw OneCopyStorage.cannotUse(ballast, Problem.describe(e));
         }
     }
 
@@ -205,7 +205,7 @@ public final class SpoolingStorage implements Storage {
 
     private OneCopyStorage forNewMail() throws StorageFailure {
         StorageFailure why = failure;
-        if (why != null) throw why.withNothingWritten();
+        if (why != null) throw why;
         OneCopyStorage known = whole;
         return known == null ? spool : known;
     }

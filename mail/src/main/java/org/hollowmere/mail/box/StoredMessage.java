@@ -1,6 +1,8 @@
 package org.hollowmere.mail.box;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.Heading;
 import org.jspecify.annotations.Nullable;
 
 /** A message in a mailbox. Its stream's {@code label} is a string or a number, as the application wrote it. */
@@ -10,8 +12,19 @@ public record StoredMessage(
         Address from,
         byte[] data,
         @Nullable Posting posting) {
-    /** What else is known of one that came through the drop, as in {@link Drop.Delivery}. */
-    public record Posting(@Nullable String replyTo, boolean followsGap) {}
+    /**
+     * What else is known of one that is shown.
+     *
+     * @param asked the label that a reader chose for its stream, also if it is shown under another
+     * @param followsGap whether the stream's messages before it have expired unread, or are lost
+     */
+    public record Posting(
+            Heading heading, boolean isInDrop, @Nullable Object asked, boolean followsGap) {
+        /** The address of the sender's own drop. */
+        public @Nullable String replyTo() {
+            return heading.replyTo().map(DropAddress::revealText).orElse(null);
+        }
+    }
 
     public StoredMessage(Object label, long seq, Address from, byte[] data) {
         this(label, seq, from, data, null);

@@ -22,8 +22,11 @@ public final class Acks {
         AMBIGUOUS
     }
 
-    /** @param unmet what they name in letters that this run has not met, whose room is freed once it does */
-    public record Outcome(List<Result> results, List<MessageName> unmet) {}
+    /**
+     * @param letters for each, the letter that has its message, if it has been met
+     * @param unmet what they name in letters that this run has not met, whose room is freed once it does
+     */
+    public record Outcome(List<Result> results, List<@Nullable Position> letters, List<MessageName> unmet) {}
 
     private final Facts facts;
     private final boolean isOneCopy;
@@ -32,6 +35,7 @@ public final class Acks {
     private final List<Fact.Ack.Entry> entries = new ArrayList<>();
     private final List<Key> done = new ArrayList<>();
     private final List<Fact> labels = new ArrayList<>();
+    private final List<@Nullable Position> letters = new ArrayList<>();
     private final List<MessageName> unmet = new ArrayList<>();
     private final List<Runnable> onceWritten = new ArrayList<>();
 
@@ -56,7 +60,17 @@ public final class Acks {
         all.addAll(Sweeper.asFacts(acks.entries, acks.done));
         ledger.write(all);
         ledger.change(_ -> acks.onceWritten.forEach(Runnable::run));
-        return new Outcome(results, acks.unmet);
+        return new Outcome(results, acks.letters, acks.unmet);
+    }
+
+    /** Whether each names a message that its own connection has been given. */
+    public static boolean areOfWhatWasGiven(Ledger ledger, List<Request> requests) {
+        return ledger.think(_ -> requests.stream().allMatch(it -> {
+            Labels.Meaning meaning = it.connection.labels().meaningOf(it.label);
+            Long stream = meaning == null ? null : meaning.stream();
+            if (StreamLabels.isRouters(it.label)) stream = StreamLabels.numberOf(it.label);
+            return stream != null && it.seq <= it.connection.progress().givenUpTo(stream);
+        }));
     }
 
     private static boolean hasOthersLabel(Request request) {
@@ -65,6 +79,7 @@ public final class Acks {
     }
 
     private Result add(Request request) {
+        letters.add(null);
         Progress progress = request.connection.progress();
         if (StreamLabels.isRouters(request.label))
             return add(progress, StreamLabels.numberOf(request.label), request.seq, null);
@@ -93,6 +108,7 @@ public final class Acks {
         if (seq < 0) return Result.NOTHING;
         var name = new MessageName(stream, seq);
         Inventory.Header letter = facts.inventory().letterReaching(name);
+        if (letter != null) letters.set(letters.size() - 1, letter.position());
         boolean isOld = facts.standingOf(name, 0) != Standing.UNREAD;
         if (letter == null && seq > given && !isOld) unmet.add(name);
 

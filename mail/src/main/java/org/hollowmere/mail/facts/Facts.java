@@ -197,7 +197,8 @@ final class Facts {
         Fact.Ack.Entry unproven = null;
         for (MetAck ack : acks.from(stream, from)) {
             var name = new MessageName(stream, ack.entry.seq());
-            if (labels.allows(ack.entry) && !standingOf(name, 0).isAtLeast(Standing.PROVEN)) unproven = ack.entry;
+            if (labels.allows(ack.entry)
+                    && !standingOf(name, ack.entry.sentBy()).isAtLeast(Standing.PROVEN)) unproven = ack.entry;
         }
         return unproven;
     }

@@ -87,6 +87,17 @@ public final class Ledger {
         learn(written, true);
     }
 
+    /** A connection that has ended had given these to its application. */
+    public void onGiven(List<MessageName> names) {
+        change(it -> names.forEach(it.inventory()::onGiven));
+    }
+
+    /** Whether it has met that message's letter, or a later one of its stream. */
+    public boolean hasMet(MessageName name) {
+        return think(it -> it.inventory().letterReaching(name) != null
+                || it.hasAck(new Fact.Ack.Entry(name.stream(), name.seq(), Long.MAX_VALUE, false, 0)));
+    }
+
     /** Whether a message with that key has been acknowledged for good. */
     public boolean isDone(Key key) {
         return think(it -> it.doneAs(key, false) != null);

@@ -120,7 +120,7 @@ final class Planner {
         if (why == null || why == Missing.UNHEARD || (why == Missing.LOST && !hadReceipt(letter)))
             return new Step.Wait(letter, new Obstacle.Predecessor());
         if (why == Missing.ERASED) return take(letter, place, null);
-        long from = facts.ackedUpTo(letter.stream(), place.seq(), 0) + 1;
+        long from = facts.ackedUpTo(letter.stream(), place.seq(), timeOf(letter.previous(), letter.sentAt())) + 1;
         return take(letter, place, from < letter.first() ? new Fact.Skip.Range(from, letter.first() - 1) : null);
     }
 
@@ -136,14 +136,25 @@ final class Planner {
     private boolean followsOn(StoredLetter letter, Place place) {
         Position previous = letter.previous();
         return previous.compareTo(place.letter()) <= 0
-                || isPassed(facts, letter.stream(), letter.first(), previous, Standing.UNCHECKED);
+                || isPassed(
+                        facts,
+                        new MessageName(letter.stream(), letter.first()),
+                        letter.sentAt(),
+                        previous,
+                        Standing.UNCHECKED);
     }
 
     /** Whether all before a letter is acknowledged at least so far. Only acknowledged mail is erased, or goes below the floor. */
-    static boolean isPassed(Facts facts, long stream, long first, Position previous, Standing least) {
-        return facts.standingOf(new MessageName(stream, first - 1), 0).isAtLeast(least)
+    static boolean isPassed(Facts facts, MessageName first, long sentAt, Position previous, Standing least) {
+        return facts.standingOf(new MessageName(first.stream(), first.seq() - 1), timeOf(previous, sentAt))
+                        .isAtLeast(least)
                 || facts.inventory().isErased(previous)
                 || (!previous.isInDrop() && previous.began() < facts.floor());
+    }
+
+    /** A predecessor was sent by then. */
+    private static long timeOf(Position previous, long successorSentAt) {
+        return previous.isInDrop() ? 1000 * previous.began() : successorSentAt;
     }
 
     /** A failure ends its stream, so a later letter can show that this one's predecessor was stored. */

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.hollowmere.mail.facts.FactStore.Finding;
 import org.hollowmere.mail.facts.Planner.Obstacle;
@@ -33,7 +35,8 @@ public final class Reading implements AutoCloseable {
     /** Letters that have been fetched, and not yet been taken or set to wait. */
     private List<StoredLetter> page = List.of();
 
-    private volatile boolean mustList = true;
+    private final AtomicLong polls = new AtomicLong();
+    private long listedFor = -1;
     private volatile boolean mustAskAgain;
     private volatile boolean isWaiting;
     private volatile boolean lacksLetter;
@@ -49,7 +52,7 @@ public final class Reading implements AutoCloseable {
 
     /** The next few messages, or none if it has shown all that it can for now. */
     public List<Showing> next(long now) throws StorageFailure {
-        if (mustList) list();
+        listIfDue();
         if (mustAskAgain) {
             mustAskAgain = false;
             ledger.change(_ -> progress.stuck().clear());
@@ -66,9 +69,18 @@ public final class Reading implements AutoCloseable {
         }
     }
 
+    /** Learns the facts that were written before the connection began, or before it was last polled. */
+    public void listIfDue() throws StorageFailure {
+        long wanted = polls.get();
+        if (listedFor == wanted) return;
+        ledger.list(false);
+        if (listedFor >= 0) feed.poll();
+        listedFor = wanted;
+    }
+
     /** Has the next call ask the hosts for all that has come since. Any thread may call it, as it may the next five. */
     public void poll() {
-        mustList = true;
+        polls.incrementAndGet();
         askAgain();
     }
 
@@ -95,10 +107,10 @@ public final class Reading implements AutoCloseable {
         return reader.labels();
     }
 
-    /** The application has been given these. */
-    public void onGiven(List<MessageName> names) {
+    /** The application has been given these. It empties the queue. */
+    public void onGiven(Queue<MessageName> names) {
         ledger.change(facts -> {
-            for (MessageName name : names) {
+            for (MessageName name; (name = names.poll()) != null; ) {
                 progress.onGiven(name);
                 facts.inventory().onGiven(name);
             }
@@ -119,17 +131,6 @@ public final class Reading implements AutoCloseable {
     /** Only under the ledger's lock. */
     Progress progress() {
         return progress;
-    }
-
-    private void list() throws StorageFailure {
-        mustList = false;
-        try {
-            ledger.list(false);
-        } catch (StorageFailure e) {
-            mustList = true;
-            throw e;
-        }
-        feed.poll();
     }
 
     private List<Showing> takePage(long now) throws StorageFailure {
@@ -203,13 +204,11 @@ public final class Reading implements AutoCloseable {
     private List<StoredLetter> fetchDue() throws StorageFailure {
         for (Long stream; (stream = ledger.think(_ -> progress.due().first())) != null; ) {
             long due = stream;
-            List<StoredLetter> letters =
-                    fetch(ledger.think(_ -> first(progress.waiting().with(due))));
-            ledger.change(_ -> {
+            List<StoredLetter> letters = fetch(ledger.think(_ -> {
                 progress.stuck().remove(due);
-                if (!letters.isEmpty() || !progress.waiting().has(due))
-                    progress.due().remove(due);
-            });
+                return first(progress.waiting().with(due));
+            }));
+            ledger.change(_ -> progress.due().remove(due));
             if (!letters.isEmpty()) return letters;
         }
         return List.of();
@@ -224,6 +223,8 @@ public final class Reading implements AutoCloseable {
         for (Progress.Waiting it : waiting) {
             Finding finding = found.get(it.position());
             if (finding instanceof Finding.Stored(StoredLetter letter)) letters.add(letter);
+            else if (finding == Finding.Missing.UNHEARD)
+                ledger.change(_ -> progress.stuck().add(it.stream()));
             else if (finding != null) ledger.change(_ -> progress.waiting().remove(it));
         }
         return letters;

@@ -224,7 +224,12 @@ public final class Sweeper {
             if (letter.lastUnkeyed() >= 0) return reaches(letter, letter.lastUnkeyed(), false);
             return letter.previous().equals(Position.START)
                     || positions.contains(letter.previous())
-                    || Planner.isPassed(facts, letter.stream(), letter.first(), letter.previous(), Standing.PROVEN);
+                    || Planner.isPassed(
+                            facts,
+                            new MessageName(letter.stream(), letter.first()),
+                            letter.sentAt(),
+                            letter.previous(),
+                            Standing.PROVEN);
         }
 
         void eraseText(Header letter, List<Inventory.Held> held, List<Inventory.Held> spent) {

@@ -24,9 +24,7 @@ import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
-import org.hollowmere.mail.hosts.LetterFates.Fate;
 import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.record.Entry;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,6 @@ public final class HostedDrop implements Drop {
     private @Nullable CompletableFuture<Long> opening;
 
     private boolean isInDoubt;
-    private volatile boolean lacksLetter;
 
     HostedDrop(HostCalls hosts, Address caller, Seed keys, Token token) {
         this.hosts = hosts;
@@ -77,11 +74,6 @@ public final class HostedDrop implements Drop {
     }
 
     @Override
-    public boolean lacksLetter() {
-        return lacksLetter;
-    }
-
-    @Override
     public void open() throws StorageFailure {
         Background.await(beginOpening());
     }
@@ -104,11 +96,6 @@ public final class HostedDrop implements Drop {
         } catch (StorageFailure e) {
             if (e.kind() != StorageFailure.Kind.REVOKED) throw e;
         }
-    }
-
-    @Override
-    public Walk walk() {
-        return new DropWalk(hosts, this, secrets, credential);
     }
 
     /** It does not wait. One that was shut or refused stays so. */
@@ -139,24 +126,6 @@ public final class HostedDrop implements Drop {
             return since;
         });
         return opening;
-    }
-
-    @Override
-    public long keepsUntil(Position letter) {
-        return DropFormat.until(letter);
-    }
-
-    @Override
-    public long oldestOr(long time) throws StorageFailure {
-        List<Found> oldest = hosts.scan(secrets.key().letters(), credential, Optional.empty())
-                .found();
-        return oldest.isEmpty()
-                ? time
-                : Math.min(
-                        time,
-                        1000
-                                * DropKey.positionOf(oldest.getFirst().entry().id())
-                                        .began());
     }
 
     DropKey key() {
@@ -208,23 +177,6 @@ public final class HostedDrop implements Drop {
                 parts));
     }
 
-    Entry acknowledgement(Position letter) {
-        return secrets.erasure(letter, true);
-    }
-
-    /** As {@link Storage#holds}. One host's word must not hide another copy of a message, so it must give the letter for a second to keep. */
-    boolean holds(Position letter) throws StorageFailure {
-        if (DropWalk.hasExpired(letter, hosts.networkTime())) return false;
-        Fate fate = new LetterFates(hosts, secrets.key(), credential)
-                .of(List.of(letter), _ -> false)
-                .getOrDefault(letter, Fate.ABSENT);
-        if (fate != Fate.ON_ONE_HOST) return fate == Fate.HELD;
-        List<Entry> given = hosts.get(secrets.key().letter(letter), credential).filter(DropFormat::isLetter).stream()
-                .toList();
-        return !given.isEmpty()
-                && hosts.writeBack(given, credential).whole(0).standings().size() > 1;
-    }
-
     /** Another router may have shut it. The next opening or scan registers it again. */
     synchronized void doubtRegistration() {
         isInDoubt = true;
@@ -232,10 +184,6 @@ public final class HostedDrop implements Drop {
 
     PassBook passes() {
         return passes;
-    }
-
-    void setLacksLetter(boolean lacks) {
-        lacksLetter = lacks;
     }
 
     /** It outranks the last router's registration, even if that one's clock was ahead. */

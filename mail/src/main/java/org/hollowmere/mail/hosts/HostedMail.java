@@ -107,6 +107,11 @@ public final class HostedMail implements MailStorage {
     }
 
     @Override
+    public long timeOr(long guess) throws StorageFailure {
+        return hosts.networkTime();
+    }
+
+    @Override
     public boolean isCongested() {
         return hosts.isCongested();
     }

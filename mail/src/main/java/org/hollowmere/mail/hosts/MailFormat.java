@@ -11,7 +11,6 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.mail.box.LogRecovery;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
@@ -37,7 +36,7 @@ public final class MailFormat implements Format {
 
     static final long KEPT = 2;
 
-    /** The record of a {@link LogRecovery}. Its version is a time. It comes with the notes, and no floor reaches it. */
+    /** The record of a closing, which 4498513b wrote. Its version is a time. It comes with the notes, and no floor reaches it. */
     static final Name CLOSING = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 2));
 
     /** Its version is the highest ballot for picks. No floor reaches it. */
