@@ -29,6 +29,7 @@ import org.hollowmere.mail.hosts.Move;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.upgrade.OldMail;
 import org.hollowmere.mail.upgrade.OldMailSalvage;
+import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.rpc.RpcTransport;
@@ -228,7 +229,7 @@ final class MailFiles {
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
             try {
-                new Move(here, new FileMail(here), hosted, Scratch::new).run(() -> {
+                new Move(here, new FileMail(here, OldRecords::upgradeFile), hosted, Scratch::new).run(() -> {
                     try {
                         save(plan, token);
                     } catch (Problem | IOException e) {

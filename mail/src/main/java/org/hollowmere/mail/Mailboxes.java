@@ -22,6 +22,7 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.send.Callers;
+import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
@@ -293,7 +294,7 @@ public final class Mailboxes {
         Token token = plan.token();
         Callable<MailStore> loading = () -> {
             MailStorage storage = token == null || caller == null
-                    ? new FileMail(files.openOneCopy(plan))
+                    ? new FileMail(files.openOneCopy(plan), OldRecords::upgradeFile)
                     : files.openHosted(plan, token, caller.network(), caller.hangUp());
             var store = new MailStore(storage);
             openStores.add(store);

@@ -32,7 +32,14 @@ public final class FileMail implements MailStorage {
     /** A label is needed for so long after its last use. */
     private static final long LABEL_MILLIS = Duration.ofDays(9).toMillis();
 
+    /** Turns what an earlier release left in a file into facts there, or else gives them to the sink. */
+    @FunctionalInterface
+    public interface Upgrade {
+        void run(Records file, Sink sink) throws StorageFailure;
+    }
+
     private final Storage file;
+    private final Upgrade upgrade;
     private final long factsWriter = Platform.current().random().nextLong();
     private final AtomicLong facts = new AtomicLong();
     private final Turns listing = new Turns();
@@ -43,8 +50,9 @@ public final class FileMail implements MailStorage {
 
     private volatile Position lastOwn = Position.START;
 
-    public FileMail(Storage file) {
+    public FileMail(Storage file, Upgrade upgrade) {
         this.file = file;
+        this.upgrade = upgrade;
     }
 
     public Storage file() {
@@ -112,6 +120,7 @@ public final class FileMail implements MailStorage {
     public boolean list(boolean ofAll, Sink sink) throws StorageFailure {
         try (var _ = listing.take()) {
             if (hasListed) return true;
+            upgrade.run(file, sink);
             Optional<Item> floor = file.get(FLOOR);
             if (floor.isPresent()) sink.take(new Fact.Floor(floor.get().version()));
             for (Section section : FactFormat.SECTIONS) {

@@ -2,6 +2,7 @@ package org.hollowmere.mail.box;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import org.hollowmere.store.disk.LocalStore;
 import org.hollowmere.store.record.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a new mail file beside one that it is to replace. Until then that one is not touched. */
+/** Makes a new mail file beside one that it is to replace. Until then that one is not touched. It has notes and keys, as
+ * 4498513b wrote them, which become facts when it is opened. */
 public final class Import implements Closeable {
     /** That of its records, which are older than any others. */
     static final long EPOCH = 1;
@@ -80,7 +82,9 @@ public final class Import implements Closeable {
 
     private void endParcel() throws IOException {
         if (parcel == null) return;
-        for (Item item : parcel.toItems()) add(item);
+        byte[] label = parcel.label().toString().getBytes(StandardCharsets.UTF_8);
+        if (parcel.hasReadersLabel()) add(new Item(new Name(Section.NOTES, parcel.position()), 0, label));
+        add(parcel.toItem());
     }
 
     private void endKeys() throws IOException {

@@ -220,8 +220,9 @@ public final class MailStore implements AutoCloseable {
         sweeper = new Sweeper(ledger);
     }
 
+    /** For a file that no earlier release has written. */
     public MailStore(Storage file) {
-        this(new FileMail(file));
+        this(new FileMail(file, (_, _) -> {}));
     }
 
     public MailStorage storage() {

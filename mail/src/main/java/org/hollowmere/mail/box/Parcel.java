@@ -79,7 +79,7 @@ public record Parcel(
         return new Parcel(other, label, from, storedAt, letters, asker, attempt, header);
     }
 
-    Parcel askedBy(Asker reader) {
+    public Parcel askedBy(Asker reader) {
         return new Parcel(position, label, from, storedAt, letters, reader, attempt, header);
     }
 
@@ -101,7 +101,7 @@ public record Parcel(
         long sentAt = isUndated() ? 0 : storedAt;
         return new StoredLetter(
                 position,
-                stream(isRemote),
+                streamOf(label.toString(), position, asker, isRemote),
                 hasReadersLabel() ? label : null,
                 asker,
                 from,
@@ -116,24 +116,15 @@ public record Parcel(
     }
 
     /** An earlier release recorded no asker. The runs of a file follow each other, so there the label alone names the stream. */
-    private long stream(boolean isRemote) {
-        if (!hasReadersLabel()) return StreamLabels.numberOf(label.toString());
+    public static long streamOf(String label, Position position, Asker asker, boolean isRemote) {
+        if (StreamLabels.isRouters(label)) return StreamLabels.numberOf(label);
         long writer = isRemote && asker.equals(Asker.UNKNOWN) && !position.isMoved() ? position.writer() : 0;
-        byte[] text = label.toString().getBytes(StandardCharsets.UTF_8);
+        byte[] text = label.getBytes(StandardCharsets.UTF_8);
         return Bytes.i64(Suite.hash("mail label", Bytes.of(writer), asker.toBytes(), text), 0);
     }
 
     Position previous() {
         return attempt == null ? Position.START : attempt.previous;
-    }
-
-    Note blankNote() {
-        return new Note(position, label.toString(), 0, asker());
-    }
-
-    /** Its record, after its note if it needs one from the start. */
-    List<Item> toItems() {
-        return hasReadersLabel() ? List.of(blankNote().toItem(), toItem()) : List.of(toItem());
     }
 
     public Item toItem() {

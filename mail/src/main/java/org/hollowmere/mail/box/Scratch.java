@@ -29,10 +29,7 @@ public final class Scratch implements Rows {
         final StorageFailure failure;
 
         private Failed(String why) {
-            failure = new StorageFailure(
-                    StorageFailure.Kind.DISK_FULL,
-                    "Cannot keep a mailbox's index: " + why + ".",
-                    "Check that /var/tmp, or the folder that TMPDIR names, has free space.");
+            failure = failure(why);
         }
     }
 
@@ -42,6 +39,26 @@ public final class Scratch implements Rows {
     private Rows.InMemory few = new Rows.InMemory();
     private @Nullable Spilled spilled;
     private volatile @Nullable String failure;
+
+    /** A database with those tables, which is gone once it is closed. */
+    public static Connection connect(List<String> schema) throws SQLException {
+        Connection opened = JDBC.createConnection("jdbc:sqlite:file:", new Properties());
+        try (var statement = opened.createStatement()) {
+            statement.execute("PRAGMA journal_mode = OFF");
+            statement.execute("PRAGMA secure_delete = ON");
+            for (String command : schema) statement.execute(command);
+        }
+        opened.setAutoCommit(false);
+        return opened;
+    }
+
+    /** Of such a database. */
+    public static StorageFailure failure(@Nullable String why) {
+        return new StorageFailure(
+                StorageFailure.Kind.DISK_FULL,
+                "Cannot keep a mailbox's index: " + why + ".",
+                "Check that /var/tmp, or the folder that TMPDIR names, has free space.");
+    }
 
     boolean hasFailed() {
         return failure != null;
@@ -111,13 +128,7 @@ public final class Scratch implements Rows {
     }
 
     private void spill() throws SQLException {
-        Connection opened = JDBC.createConnection("jdbc:sqlite:file:", new Properties());
-        try (var statement = opened.createStatement()) {
-            statement.execute("PRAGMA journal_mode = OFF");
-            statement.execute("PRAGMA secure_delete = ON");
-            statement.execute("CREATE TABLE rows (fields BLOB PRIMARY KEY, stamp) WITHOUT ROWID");
-        }
-        opened.setAutoCommit(false);
+        Connection opened = connect(List.of("CREATE TABLE rows (fields BLOB PRIMARY KEY, stamp) WITHOUT ROWID"));
         spilled = new Spilled(
                 opened,
                 opened.prepareStatement("INSERT OR IGNORE INTO rows VALUES (?, ?)"),

@@ -21,7 +21,7 @@ public interface Storage extends Records, AutoCloseable {
     enum Section {
         /** Each is a {@link Parcel}. */
         PARCELS,
-        /** Each is a {@link Note} on the parcel at the same position. */
+        /** Of earlier releases: each has the label of the parcel at the same position, and says how far it was acknowledged. */
         NOTES,
         /** Each lists the {@link MessageKey}s of some erased parcels. */
         KEYS,

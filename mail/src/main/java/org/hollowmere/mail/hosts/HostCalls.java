@@ -166,10 +166,18 @@ final class HostCalls implements AutoCloseable {
 
     /** The same, and the third host is given some time too. */
     Slice peekAtAll(Tag box, byte[] credential, Optional<RecordId> after) throws StorageFailure {
-        var request = new Request.Scan(credential, box, after, SHORT_PAGE_BYTES, true);
+        return scanAll(new Request.Scan(credential, box, after, SHORT_PAGE_BYTES, true));
+    }
+
+    private Slice scanAll(Request.Scan request) throws StorageFailure {
         Slice slice = call(wait -> longReads.scan(request, Patience.all(wait.limit())), patience.multipliedBy(4));
         confirm(slice.quorum());
         return slice;
+    }
+
+    /** A full page, for which the third host is given some time too. */
+    Slice scanAll(Tag box, Optional<RecordId> after) throws StorageFailure {
+        return scanAll(new Request.Scan(NO_CREDENTIAL, box, after, FULL_PAGE_BYTES, true));
     }
 
     /** Pages start short, and grow while they come quickly. Once a page or the first call has shown who answers, only one host sends bodies. */

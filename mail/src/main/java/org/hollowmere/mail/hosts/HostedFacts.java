@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
@@ -19,6 +20,7 @@ import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.Turns;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.FactStore;
+import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
@@ -40,6 +42,7 @@ final class HostedFacts {
     private final Runnable onMoveEnded;
     private final Recent known = new Recent();
     private final LogReader log;
+    private final HostedUpgrade upgrade;
     private final long writer = Platform.current().random().nextLong();
     private final AtomicLong count = new AtomicLong();
     private final AtomicLong restoredAt = new AtomicLong();
@@ -56,7 +59,11 @@ final class HostedFacts {
 
     private volatile boolean hasStarted;
 
-    HostedFacts(HostedRecords records, Runnable onMoveEnded) {
+    /** Whether all three hosts' old records are facts. Until then a listing of all three may lack a skip. */
+    private volatile boolean isUpgraded;
+
+    HostedFacts(HostedRecords records, Runnable onMoveEnded, Supplier<LetterFeed> letters) {
+        upgrade = new HostedUpgrade(records, letters);
         this.records = records;
         this.onMoveEnded = onMoveEnded;
         hosts = records.hosts;
@@ -79,8 +86,19 @@ final class HostedFacts {
         return restoredAt.get();
     }
 
+    /** Returns whether it has heard all that any host has. */
+    boolean listAll(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
+        boolean wasUpgraded = isUpgraded;
+        if (list(ofAll, sink).assurance() != Assurance.ALL) return false;
+        if (wasUpgraded || !ofAll) return wasUpgraded;
+        try (var _ = starting.take()) {
+            if (!isUpgraded) upgrade(false);
+        }
+        return isUpgraded && listAll(true, sink);
+    }
+
     /** Returns the hosts that it has heard to the end. */
-    Quorum list(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
+    private Quorum list(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
         if (!hasStarted) {
             try (var _ = starting.take()) {
                 if (!hasStarted) {
@@ -132,17 +150,15 @@ final class HostedFacts {
 
     private Quorum start(FactStore.Sink sink) throws StorageFailure {
         Quorum heard = read(false, sink);
-        if (marks.contains(Marks.UPGRADED.position())) return heard;
-        for (Item old : records.list(Section.NOTES, MailFormat.BALLOT.position().withCount(0))
-                .items())
-            if (old.name().position().count() == 1)
-                records.write(List.of(new Item(Marks.RESTORED, old.version(), new byte[0])));
-        try {
-            records.write(List.of(new Item(Marks.UPGRADED, 0, new byte[0])));
-        } catch (StorageFailure e) {
-            if (!e.isRefusal()) throw e; // The next start does it again.
-        }
+        isUpgraded = marks.contains(Marks.UPGRADED.position());
+        if (isUpgraded || marks.contains(Marks.UPGRADED_AT_TWO.position())) return heard;
+        upgrade(true);
         return read(false, sink);
+    }
+
+    private void upgrade(boolean isFirst) throws StorageFailure {
+        isUpgraded = marks.contains(Marks.UPGRADED.position())
+                || upgrade.run(isFirst, () -> records.has(Marks.UPGRADED));
     }
 
     /** A move's facts were confirmed before its mark was written, so a listing that begins after the mark was met has them all. */

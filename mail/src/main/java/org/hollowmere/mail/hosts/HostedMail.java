@@ -64,7 +64,7 @@ public final class HostedMail implements MailStorage {
         hosts = new HostCalls(network, token, onAnswered);
         records = new HostedRecords(hosts, new MailFormat.Sealer(keys, token));
         drop = new HostedDrop(hosts, network.address(), keys, token);
-        facts = new HostedFacts(records, () -> feeds.forEach(HostedFeed::onMoveEnded));
+        facts = new HostedFacts(records, () -> feeds.forEach(HostedFeed::onMoveEnded), this::letters);
         letters = new HostedLetters(records, drop);
     }
 
@@ -162,7 +162,7 @@ public final class HostedMail implements MailStorage {
 
     @Override
     public boolean list(boolean ofAll, Sink sink) throws StorageFailure {
-        return facts.list(ofAll, sink).assurance() == Assurance.ALL;
+        return facts.listAll(ofAll, sink);
     }
 
     @Override

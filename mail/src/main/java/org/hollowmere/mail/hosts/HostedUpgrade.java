@@ -48,23 +48,22 @@ final class HostedUpgrade {
     }
 
     /**
-     * It leaves {@link Marks#UPGRADED} if every host has answered all along, and otherwise {@link Marks#UPGRADED_AT_TWO}.
+     * Returns whether every host has been heard. It then leaves {@link Marks#UPGRADED}, and otherwise {@link Marks#UPGRADED_AT_TWO}.
      *
-     * @param ofAll whether to wait for the third host
      * @param isFirst whether no reader has yet gone by facts
      */
-    void run(boolean ofAll, boolean isFirst, Rival rival) throws StorageFailure {
+    boolean run(boolean isFirst, Rival rival) throws StorageFailure {
         long lastOldMail = isFirst ? records.hosts.networkTime() : Long.MIN_VALUE;
         var marks = new ArrayList<>(List.of(STOP));
-        boolean hasHeardAll = ofAll;
+        boolean hasHeardAll = true;
         try (var old = new OldRecords(true)) {
             for (Section section : OldRecords.SECTIONS) hasHeardAll = read(section, hasHeardAll, old, marks);
             if (!old.isEmpty()) {
-                records.write(List.of(STOP));
+                putUnlessRefused(List.of(records.sealer.seal(STOP)));
                 if (isFirst && old.mayShareLabels()) SharedLabels.separate(records, true);
                 meetLetters(old);
-                if (rival.hasEnded()) return;
-                old.writeTo(records, lastOldMail);
+                if (rival.hasEnded()) return true;
+                old.writeTo(records::write, lastOldMail);
             }
         }
         marks.add(new Item(hasHeardAll ? Marks.UPGRADED : Marks.UPGRADED_AT_TWO, 0, new byte[0]));
@@ -73,7 +72,17 @@ final class HostedUpgrade {
             last.add(records.floor(RecordType.FLOOR, section, LAST_SECOND));
             last.add(records.floor(RecordType.FLOOR_OF_TOMBSTONES, section, LAST_SECOND));
         }
-        records.put(last);
+        putUnlessRefused(last);
+        return hasHeardAll;
+    }
+
+    /** Mail must be readable where there is no room. The next start then does it all again. */
+    private void putUnlessRefused(List<Entry> entries) throws StorageFailure {
+        try {
+            records.put(entries);
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e;
+        }
     }
 
     /** Returns whether all three hosts have answered for every page. */

@@ -40,7 +40,7 @@ public final class MailFormat implements Format {
     static final Name CLOSING = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 2));
 
     /** Its version is the highest ballot for picks. No floor reaches it. */
-    static final Name BALLOT = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 3));
+    static final Name BALLOT = new Name(Section.MARKS, new Position(0xffff_ffffL, 0, 3));
 
     /** The {@link Entry#kind}s. */
     enum RecordType {

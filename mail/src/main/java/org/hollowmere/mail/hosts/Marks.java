@@ -13,6 +13,9 @@ final class Marks {
     /** What earlier releases stored has been written as facts. */
     static final Name UPGRADED = new Name(Section.MARKS, Position.START.withCount(2));
 
+    /** The same, but by the word of only two hosts. */
+    static final Name UPGRADED_AT_TWO = new Name(Section.MARKS, Position.START.withCount(3));
+
     /** Hosts refuse a move's mark after this, since floors, which stay two days behind, may then pass its letters. */
     static final long MOVE_ENDS_WITHIN_MILLIS = Duration.ofDays(1).toMillis();
 

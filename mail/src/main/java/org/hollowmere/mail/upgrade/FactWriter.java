@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.mail.box.FactFormat;
-import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.facts.Fact;
@@ -15,14 +14,14 @@ import org.hollowmere.store.wire.Suite;
 
 /** Writes an upgrade's facts in batches. Acks and keys are dated by their mail and named by their content, so a repeat adds nothing. */
 final class FactWriter {
-    private final Records to;
+    private final Storage.PageReader to;
     private final List<Item> items = new ArrayList<>();
     private final List<Key> keys = new ArrayList<>();
     private final List<Fact.Ack.Entry> acks = new ArrayList<>();
     private long newestAck;
     private int bytes;
 
-    FactWriter(Records to) {
+    FactWriter(Storage.PageReader to) {
         this.to = to;
     }
 
@@ -67,7 +66,7 @@ final class FactWriter {
     }
 
     private void write() throws StorageFailure {
-        if (!items.isEmpty()) to.write(List.copyOf(items));
+        if (!items.isEmpty()) to.take(List.copyOf(items));
         items.clear();
         bytes = 0;
     }

@@ -8,7 +8,6 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.mail.box.Scratch;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.Key;
@@ -64,10 +63,10 @@ final class OldPins {
         }
     }
 
-    private final Scratch scratch;
+    private final Tables tables;
 
-    OldPins(Scratch scratch) {
-        this.scratch = scratch;
+    OldPins(Tables tables) {
+        this.tables = tables;
     }
 
     static Position position(ResultSet row) throws SQLException, Malformed {
@@ -93,10 +92,10 @@ final class OldPins {
             long stream = hasBallot ? in.i64() : 0;
             long label = hasBallot ? in.i64() : 0;
             add(letter, seq, new Key(high, low, sentAt, letter.isInDrop()));
-            if (record.version() == DETACHED) scratch.update("UPDATE copies SET is_detached = 1" + WHERE, letter, seq);
-            else scratch.update("UPDATE copies SET rank = max(coalesce(rank, x''), ?3)" + WHERE, letter, seq, rank);
+            if (record.version() == DETACHED) tables.update("UPDATE copies SET is_detached = 1" + WHERE, letter, seq);
+            else tables.update("UPDATE copies SET rank = max(coalesce(rank, x''), ?3)" + WHERE, letter, seq, rank);
             if (stream != 0)
-                scratch.update(
+                tables.update(
                         "UPDATE copies SET stream_hash = ?3, label_hash = ?4" + WHERE, letter, seq, stream, label);
         }
     }
@@ -106,13 +105,13 @@ final class OldPins {
             Key key = part.key();
             if (key == null) continue;
             add(letter.position(), part.seq(), key);
-            scratch.update("UPDATE copies SET stream = ?3" + WHERE, letter.position(), part.seq(), letter.stream());
+            tables.update("UPDATE copies SET stream = ?3" + WHERE, letter.position(), part.seq(), letter.stream());
         }
     }
 
     /** Of the readers' labels under which copies were shown whose letters are gone. A router's label is its own stream's name. */
     void addUses() throws StorageFailure {
-        scratch.update("INSERT INTO uses SELECT label_hash, stream_hash, at FROM copies it"
+        tables.update("INSERT INTO uses SELECT label_hash, stream_hash, at FROM copies it"
                 + " WHERE stream IS NULL AND label_hash != stream_hash AND NOT is_detached AND NOT " + IS_DONE
                 + " ON CONFLICT DO NOTHING");
     }
@@ -123,7 +122,7 @@ final class OldPins {
      */
     void writeTo(FactWriter out, long lastOldMail) throws StorageFailure {
         var ofLetter = new ArrayList<Copy>();
-        scratch.forEach(
+        tables.forEach(
                 """
                 SELECT letter, seq, high, low, at, stream IS NOT NULL, rank IS NOT NULL, is_detached, %s,
                     coalesce(stream, (SELECT streams.stream FROM streams WHERE hash = it.stream_hash), stream_hash),
@@ -142,7 +141,7 @@ final class OldPins {
     }
 
     private void add(Position letter, long seq, Key key) throws StorageFailure {
-        scratch.update(ADD, letter, seq, key.high(), key.low(), key.sentAt(), key.until());
+        tables.update(ADD, letter, seq, key.high(), key.low(), key.sentAt(), key.until());
     }
 
     private static Copy copy(ResultSet row) throws SQLException, Malformed {

@@ -7,13 +7,15 @@ import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Records;
-import org.hollowmere.mail.box.Scratch;
 import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.PageReader;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.FactStore;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
@@ -40,7 +42,7 @@ public final class OldRecords implements AutoCloseable {
     private static final long HALF_A_DAY_MILLIS = 12 * 3_600_000;
 
     private final boolean isRemote;
-    private final Scratch scratch = new Scratch(
+    private final Tables tables = new Tables(
             "CREATE TABLE done (high, low, at, until, in_drop, PRIMARY KEY (high, low, at, in_drop)) WITHOUT ROWID",
             "CREATE TABLE notes (letter BLOB PRIMARY KEY, stream, acknowledged, is_unique) WITHOUT ROWID",
             "CREATE TABLE uses (label, stream_hash, at, PRIMARY KEY (label, stream_hash)) WITHOUT ROWID",
@@ -50,15 +52,19 @@ public final class OldRecords implements AutoCloseable {
             "CREATE TABLE streams (hash INTEGER PRIMARY KEY, stream)",
             OldPins.COPIES,
             OldPins.BY_KEY);
-    private final OldPins pins = new OldPins(scratch);
+    private final OldPins pins = new OldPins(tables);
     private boolean isEmpty = true;
+    private long notesWithoutAsker;
 
     public OldRecords(boolean isRemote) {
         this.isRemote = isRemote;
     }
 
-    /** Does it all for a mail file, and then erases the old records. It costs two lookups if there are none. */
-    public static void upgradeFile(Records file) throws StorageFailure {
+    /**
+     * Does it all for a mail file, and then erases the old records. It costs two lookups if there are none. On a full disk they stay,
+     * and the sink gets the facts, since only reading the mail can make room.
+     */
+    public static void upgradeFile(Records file, FactStore.Sink sink) throws StorageFailure {
         try (var old = new OldRecords(false)) {
             for (Section section : SECTIONS) file.forEachPage(section, old::take);
             if (old.isEmpty()) return;
@@ -66,11 +72,23 @@ public final class OldRecords implements AutoCloseable {
             file.forEachPage(Section.PARCELS, items -> {
                 for (Item item : items) old.meet(SharedLabels.open(item).toLetter(false));
             });
-            old.writeTo(file, Long.MIN_VALUE);
+            try {
+                old.writeTo(file::write, Long.MIN_VALUE);
+                for (Section section : SECTIONS)
+                    file.forEachPage(section, items -> file.erase(items.stream().map(Item::name).toList()));
+            } catch (StorageFailure e) {
+                if (e.kind() != StorageFailure.Kind.DISK_FULL) throw e;
+                old.writeTo(items -> giveFacts(items, sink), Long.MIN_VALUE);
+            }
         }
-        for (Section section : SECTIONS)
-            file.forEachPage(
-                    section, items -> file.erase(items.stream().map(Item::name).toList()));
+    }
+
+    private static void giveFacts(List<Item> items, FactStore.Sink sink) throws StorageFailure {
+        try {
+            for (Item item : items) sink.take(FactFormat.of(item));
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
+        }
     }
 
     static long hashOf(String name) {
@@ -98,13 +116,13 @@ public final class OldRecords implements AutoCloseable {
     }
 
     /** Whether {@link SharedLabels} may have work. */
-    public boolean mayShareLabels() throws StorageFailure {
-        return scratch.number("SELECT count(*) FROM notes WHERE NOT is_unique") > 1;
+    public boolean mayShareLabels() {
+        return notesWithoutAsker > 1;
     }
 
     public void meet(StoredLetter letter) throws StorageFailure {
         Object label = letter.label();
-        scratch.update(
+        tables.update(
                 "REPLACE INTO letters VALUES (?, ?, ?, ?, ?, ?)",
                 letter.position(),
                 letter.stream(),
@@ -120,7 +138,7 @@ public final class OldRecords implements AutoCloseable {
     }
 
     /** @param lastOldMail letters that were sent after this are known only to readers that write facts */
-    public void writeTo(Records to, long lastOldMail) throws StorageFailure {
+    public void writeTo(PageReader to, long lastOldMail) throws StorageFailure {
         var out = new FactWriter(to);
         writeKeys(out);
         writeLabels(out);
@@ -132,7 +150,7 @@ public final class OldRecords implements AutoCloseable {
 
     @Override
     public void close() {
-        scratch.close();
+        tables.close();
     }
 
     /** Its version is how many of its letter's {@code seq}s were acknowledged. */
@@ -145,18 +163,15 @@ public final class OldRecords implements AutoCloseable {
         Position letter = note.name().position();
         long stream = Parcel.streamOf(label, letter, asker, isRemote);
         onStream(stream, stream);
-        scratch.update(
-                "REPLACE INTO notes VALUES (?, ?, ?, ?)",
-                letter,
-                stream,
-                note.version(),
-                StreamLabels.isRouters(label) || !asker.equals(Asker.UNKNOWN));
+        boolean isUnique = StreamLabels.isRouters(label) || !asker.equals(Asker.UNKNOWN);
+        if (!isUnique) notesWithoutAsker++;
+        tables.update("REPLACE INTO notes VALUES (?, ?, ?, ?)", letter, stream, note.version(), isUnique);
     }
 
     private void takeKeys(Item record) throws StorageFailure, Malformed {
         for (var in = new WireReader(record.body()); in.remaining() > 0; ) {
             var key = new Key(in.i64(), in.i64(), in.i64(), record.version() == KEYS_BY_DROP);
-            scratch.update(
+            tables.update(
                     "REPLACE INTO done VALUES (?, ?, ?, ?, ?)",
                     key.high(),
                     key.low(),
@@ -168,7 +183,7 @@ public final class OldRecords implements AutoCloseable {
 
     private void takeUses(Item record) throws StorageFailure, Malformed {
         for (var in = new WireReader(record.body()); in.remaining() > 0; )
-            scratch.update(
+            tables.update(
                     "INSERT INTO uses VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET at = max(at, ?3)",
                     in.i64(),
                     in.i64(),
@@ -176,11 +191,11 @@ public final class OldRecords implements AutoCloseable {
     }
 
     private void onStream(long formerly, long stream) throws StorageFailure {
-        scratch.update("REPLACE INTO streams VALUES (?, ?)", hashOf(StreamLabels.of(formerly)), stream);
+        tables.update("REPLACE INTO streams VALUES (?, ?)", hashOf(StreamLabels.of(formerly)), stream);
     }
 
     private void writeKeys(FactWriter out) throws StorageFailure {
-        scratch.forEach(
+        tables.forEach(
                 "SELECT high, low, at, in_drop FROM done ORDER BY at, high, low",
                 row -> new Key(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4)),
                 out::addDone);
@@ -194,12 +209,12 @@ public final class OldRecords implements AutoCloseable {
         pins.addUses();
         String lastUse = "max(coalesce((SELECT max(at) FROM uses WHERE label = %1$s), 0),"
                 + " coalesce((SELECT max(at) FROM letters WHERE label_hash = %1$s), 0))";
-        scratch.forEach(
+        tables.forEach(
                 "SELECT letter, label, stream, last, " + lastUse.formatted("it.label_hash")
                         + " FROM letters it WHERE label_hash != 0",
                 row -> label(OldPins.position(row), row.getString(2), row.getLong(3), row.getLong(4), row.getLong(5)),
                 out::add);
-        scratch.forEach(
+        tables.forEach(
                 "SELECT label, coalesce(stream, stream_hash),"
                         + " iif(label IN (SELECT label_hash FROM letters), " + lastUse.formatted("it.label") + ", at)"
                         + " FROM uses it LEFT JOIN streams ON hash = stream_hash",
@@ -222,7 +237,7 @@ public final class OldRecords implements AutoCloseable {
      */
     private void writeAcks(FactWriter out) throws StorageFailure {
         record Noted(Position letter, long stream, long acknowledged) {}
-        scratch.forEach(
+        tables.forEach(
                 """
                 SELECT letter, coalesce(letters.stream, notes.stream), acknowledged FROM notes LEFT JOIN letters USING (letter)
                 WHERE acknowledged > 0 AND (letters.stream IS NOT NULL OR is_unique) ORDER BY letter""",

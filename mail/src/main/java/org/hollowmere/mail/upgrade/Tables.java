@@ -1,0 +1,70 @@
+package org.hollowmere.mail.upgrade;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.mail.box.Scratch;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.jspecify.annotations.Nullable;
+
+/** SQL tables that last for one upgrade, since a mailbox may have more keys than fit in memory. They are made at their first use. */
+final class Tables implements AutoCloseable {
+    @FunctionalInterface
+    interface Row<T> {
+        T read(ResultSet row) throws SQLException, Malformed;
+    }
+
+    @FunctionalInterface
+    interface Sink<T> {
+        void take(T value) throws StorageFailure;
+    }
+
+    private final List<String> schema;
+    private final Map<String, PreparedStatement> statements = new HashMap<>();
+    private @Nullable Connection connection;
+
+    Tables(String... schema) {
+        this.schema = List.of(schema);
+    }
+
+    void update(String sql, Object... values) throws StorageFailure {
+        try {
+            PreparedStatement statement = prepare(sql);
+            for (int i = 0; i < values.length; i++)
+                statement.setObject(i + 1, values[i] instanceof Position position ? position.toBytes() : values[i]);
+            statement.executeUpdate();
+        } catch (SQLException e) {
+            throw Scratch.failure(e.getMessage());
+        }
+    }
+
+    <T> void forEach(String sql, Row<T> reader, Sink<T> sink) throws StorageFailure {
+        try (ResultSet row = prepare(sql).executeQuery()) {
+            while (row.next()) sink.take(reader.read(row));
+        } catch (SQLException | Malformed e) {
+            throw Scratch.failure(e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (connection != null) connection.close();
+        } catch (SQLException _) {
+            // Nothing of it is kept.
+        }
+    }
+
+    private PreparedStatement prepare(String sql) throws SQLException {
+        if (connection == null) connection = Scratch.connect(schema);
+        PreparedStatement statement = statements.get(sql);
+        if (statement == null) statements.put(sql, statement = connection.prepareStatement(sql));
+        return statement;
+    }
+}
