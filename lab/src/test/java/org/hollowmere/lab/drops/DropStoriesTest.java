@@ -6,10 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
@@ -28,7 +26,8 @@ import org.hollowmere.mail.drop.Envelope;
 import org.hollowmere.mail.drop.Letter;
 import org.hollowmere.mail.drop.Postage;
 import org.hollowmere.mail.facts.Position;
-import org.hollowmere.mail.hosts.HostedStorage;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.send.Courier;
@@ -49,7 +48,6 @@ import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops in virtual time, with real hosts, senders and owners. A round trip takes 0.6 to 1.2 s. */
 @org.junit.jupiter.api.Tag("slow")
@@ -204,7 +202,7 @@ class DropStoriesTest {
             owner.ack(owner.read.getFirst());
             world.skipDays(30);
             owner.store.warmUp();
-            owner.store.sweep(world.now());
+            owner.store.raiseFloor(world.now());
             sender.sendAndWait("again", drop, 0, "key");
             world.skipDays(3);
             sender.sendAndWait("new", drop, 0, "key");
@@ -271,9 +269,7 @@ class DropStoriesTest {
             MailStore next = anotherRun(world, owner);
             resendByAddress(world, sender, next);
 
-            MailStore.Pass pass = next.newPass();
-            assertThat(pass.read()).isEmpty();
-            assertThat(pass.readDrop()).hasSize(1);
+            assertThat(textsIn(world, next)).containsExactly("s/0");
         });
     }
 
@@ -358,23 +354,23 @@ class DropStoriesTest {
 
     /** The repeat was erased though its original's pin had been refused. */
     @Test
-    void norAtHostsWithNoRoomForAPin() throws Exception {
+    void norAtHostsWhoseDisksAreFull() throws Exception {
         tellOfTwoRunsThatMeetAResend(true);
     }
 
-    /** An ack that passed over the unpinned repeat erased it all the same, and so could one in the other run. */
+    /** At full hosts, an ack that passed over the repeat erased it all the same, and so could one in the other run. */
     @Test
     void norByAnAckOfALaterMessageOnTheRepeatsStream() throws Exception {
         tell(world -> {
-            world.hasNoRoomForKeys = true;
             var owner = new Owner(world, world.token(QUOTA));
-            DropAddress drop = owner.address();
+            DropAddress drop = owner.goAway();
             var sender = new Sender(world);
             sender.sendAndWait("first", drop, 0, "key");
             sender.sendAndWait("again", drop, 0, "key");
             sender.sendAndWait("again", drop);
-            assertThat(owner.readAll()).containsExactly("first/0");
-            world.hasNoRoomForKeys = false;
+            world.sleep(10);
+            world.setFreeSpace(0);
+            owner = owner.onAnotherMachine();
             assertThat(owner.readAll()).containsExactly("first/0", "again/1");
 
             owner.ack(owner.read.getLast());
@@ -407,22 +403,22 @@ class DropStoriesTest {
     @Test
     void norAtAnotherRunThatHasNotMetTheOriginal() throws Exception {
         tell(world -> {
-            world.hasNoRoomForKeys = true;
             var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
             var sender = new Sender(world);
-            sender.sendAndWait("first", owner.address(), 0, "key");
-            sender.sendAndWait("again", owner.address(), 0, "key");
-            sender.sendAndWait("again", owner.address());
-            sender.sendAndWait("other", owner.address());
-            assertThat(owner.readAll()).contains("first/0", "other/0");
+            sender.sendAndWait("first", drop, 0, "key");
+            sender.sendAndWait("again", drop, 0, "key");
+            sender.sendAndWait("again", drop);
+            sender.sendAndWait("other", drop);
+            world.setFreeSpace(0);
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("first/0", "again/1", "other/0");
             owner.goAway();
-            world.hasNoRoomForKeys = false;
 
             MailStore next = anotherRun(world, owner);
-            for (Owner.Read it : owner.read.subList(1, owner.read.size()))
-                next.remove(Map.of(it.message().stream(), it.message().seq()), 0, world.now());
+            for (Owner.Read it : owner.read.subList(1, owner.read.size())) acknowledge(world, next, it.message());
 
-            assertThat(owner.onAnotherMachine().readAll()).contains("first/0");
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("first/0");
         });
     }
 
@@ -438,7 +434,7 @@ class DropStoriesTest {
             owner.goAway();
             world.skipDays(28);
 
-            anotherRun(world, owner).remove(Map.of(owner.read.getFirst().message().stream(), 0L), 0, world.now());
+            acknowledge(world, anotherRun(world, owner), owner.read.getFirst().message());
 
             assertThat(owner.onAnotherMachine().readAll()).isEmpty();
         });
@@ -447,51 +443,52 @@ class DropStoriesTest {
     @Test
     void aMessageThatWasShownAtFullHostsDoesNotComeAgainAsItsResend() throws Exception {
         tell(world -> {
-            world.hasNoRoomForKeys = true;
             var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
             var sender = new Sender(world);
-            sender.sendAndWait("s", owner.address(), 0, "key");
-            sender.sendAndWait("s", owner.address());
-            owner.readAll();
+            sender.sendAndWait("s", drop, 0, "key");
+            sender.sendAndWait("s", drop);
+            world.setFreeSpace(0);
+            owner = owner.onAnotherMachine();
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1");
             owner.goAway();
+            world.setFreeSpace(SimDisk.PLENTY);
             MailStore next = anotherRun(world, owner);
             resendByAddress(world, sender, next);
-            MailStore.Pass pass = next.newPass();
-            pass.read();
-            pass.readDrop();
+            assertThat(textsIn(world, next)).containsExactly("s/0", "s/1");
 
-            StoredMessage last = owner.read.getLast().message();
-            next.remove(Map.of(last.stream(), last.seq()), 0, world.now());
+            acknowledge(world, next, owner.read.getLast().message());
 
-            assertThat(next.newPass().read()).isEmpty();
+            assertThat(textsIn(world, next)).isEmpty();
         });
     }
 
     @Test
-    void whatFollowsAMessageWithoutAPinComesOnceTheHostsHaveRoom() throws Exception {
+    void keyedMailWaitsWhileEvenTheReserveIsUsedUpAndThenComes() throws Exception {
         tell(world -> {
-            world.hasNoRoomForKeys = true;
+            world.hasNoRoomForFacts = true;
             var owner = new Owner(world, world.token(QUOTA));
             var sender = new Sender(world);
             for (int i = 0; i < 3; i++) sender.sendAndWait("s", owner.address(), 0, "key" + i);
-            assertThat(owner.readAll()).containsExactly("s/0");
+            assertThat(owner.readAll()).isEmpty();
 
-            world.hasNoRoomForKeys = false;
+            world.hasNoRoomForFacts = false;
 
             assertThat(owner.readAll()).containsExactly("s/0", "s/1", "s/2");
         });
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/full-disks-hold-back-keyed-mail.md")
-    void andAlsoWhileTheyHaveNone() throws Exception {
+    void disksThatOtherFilesHaveFilledHoldBackNoKeyedMail() throws Exception {
         tell(world -> {
-            world.hasNoRoomForKeys = true;
             var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
             var sender = new Sender(world);
-            for (int i = 0; i < 2; i++) sender.sendAndWait("s", owner.address(), 0, "key" + i);
+            for (int i = 0; i < 2; i++) sender.sendAndWait("s", drop, 0, "key" + i);
 
-            assertThat(owner.readAll()).containsExactly("s/0", "s/1");
+            world.setFreeSpace(0);
+
+            assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/0", "s/1");
         });
     }
 
@@ -517,7 +514,6 @@ class DropStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/late-ack-leaves-a-resend.md")
     void aLateAckOfAllThatWasShownAlsoCoversTheResendOfWhatHasExpired() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
@@ -548,16 +544,17 @@ class DropStoriesTest {
             world.skipDays(5);
             sender.sendAndWait("first", drop);
             MailStore run = anotherRun(world, owner);
-            assertThat(run.newPass().readDrop()).hasSize(2);
+            assertThat(textsIn(world, run)).hasSize(2);
             resendByAddress(world, sender, anotherRun(world, owner));
             world.skipDays(28);
-            List<MailStore.Shown> beyondTheGap =
-                    anotherRun(world, owner).newPass().readDrop();
+            List<StoredMessage> beyondTheGap = read(world, anotherRun(world, owner)).stream()
+                    .filter(it -> it.seq() == 1)
+                    .toList();
             assertThat(beyondTheGap).hasSize(1);
 
-            run.remove(Map.of(beyondTheGap.getFirst().message().stream(), 1L), 0, world.now());
+            acknowledge(world, run, beyondTheGap.getFirst());
 
-            assertThat(run.newPass().read()).hasSize(1);
+            assertThat(textsIn(world, run)).containsExactly("again");
         });
     }
 
@@ -568,14 +565,13 @@ class DropStoriesTest {
             var sender = new Sender(world);
             DropAddress drop = owner.address();
             MailStore deleting = anotherRun(world, owner);
-            assertThat(deleting.isEmpty()).isTrue();
+            assertThat(deleting.isEmpty(world.now())).isTrue();
             sender.send("s", drop);
             sender.sendAndWait("s", drop);
             assertThat(owner.readAll()).containsExactly("s/0", "s/1");
             owner.ack(owner.read.getFirst());
 
-            deleting.lookAgain();
-            deleting.eraseLeftovers(world.now());
+            deleting.eraseLeftovers();
 
             assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/1");
         });
@@ -598,61 +594,33 @@ class DropStoriesTest {
             MailStore next = anotherRun(world, owner);
             resendByAddress(world, sender, next);
 
-            MailStore.Pass pass = next.newPass();
-
-            assertThat(pass.read()).isEmpty();
-            assertThat(pass.readDrop()).hasSize(1);
+            assertThat(textsIn(world, next)).containsExactly("s/0");
         });
     }
 
     @Test
-    void aCopyThatWasShownWithoutAPinAndHasLostHoldsUpItsStreamUntilItsAck() throws Exception {
+    void aResendThatATwinMeetsAtFullHostsDoesNotTakeThePlaceOfWhatWasShown() throws Exception {
         tell(world -> {
-            world.hasNoRoomForKeys = true;
             var owner = new Owner(world, world.token(QUOTA));
             var sender = new Sender(world);
             sender.sendAndWait("s", owner.address(), 0, "key");
             sender.sendAndWait("s", owner.address());
-            assertThat(owner.readAll()).containsExactly("s/0");
+            assertThat(owner.readAll()).containsExactly("s/0", "s/1");
             MailStore twin = anotherRun(world, owner);
             resendByAddress(world, sender, twin);
-            assertThat(twin.newPass().read()).hasSize(1);
-            world.hasNoRoomForKeys = false;
-            owner.readAll();
+            world.setFreeSpace(0);
+            assertThat(textsIn(world, twin)).containsExactly("s/0", "s/1");
 
-            StoredMessage last = owner.read.getLast().message();
-            anotherRun(world, owner).remove(Map.of(last.stream(), last.seq()), 0, world.now());
+            acknowledge(world, anotherRun(world, owner), owner.read.getLast().message());
 
-            assertThat(anotherRun(world, owner).newPass().read()).isEmpty();
-            owner.store.lookAgain();
+            assertThat(textsIn(world, anotherRun(world, owner))).isEmpty();
+            owner.poll();
             assertThat(owner.readAll()).containsExactly("s/0", "s/1");
         });
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/lone-letter-escapes-its-ack.md")
-    void aFailedLetterThatOnlyOneHostHasRoomForWaitsUntilAnyAckWouldFindIt() throws Exception {
-        tell(world -> {
-            var owner = new Owner(world, world.token(QUOTA));
-            DropAddress drop = owner.goAway();
-            List<World.Host> full = world.hosts.subList(0, 2);
-            world.sleep(10);
-            full.forEach(it -> it.machine.disk().setFreeSpace(0));
-            assertThat(new Sender(world).sendAndWait("s", drop)).startsWith("unknown");
-            for (int run = 0; run < 10; run++) { // A scan hears only the two quickest hosts.
-                owner = owner.onAnotherMachine();
-                assertThat(owner.readAll()).isEmpty();
-            }
-
-            full.forEach(it -> it.machine.disk().setFreeSpace(SimDisk.PLENTY));
-
-            assertThat(owner.readAll()).containsExactly("s/0");
-        });
-    }
-
-    @Test
-    @ExpectedToFail("journal/bugs/lone-letter-escapes-its-ack.md")
-    void orIsCoveredByAnAckThatCannotFindIt() throws Exception {
+    void aFailedLetterThatOnlyOneHostHasRoomForIsCoveredByAnAckThatCannotFindIt() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
             DropAddress drop = owner.goAway();
@@ -661,12 +629,11 @@ class DropStoriesTest {
             hosts.subList(0, 2).forEach(it -> it.disk().setFreeSpace(0));
             new Sender(world).sendAndWait("s", drop);
             hosts.getFirst().setPaused(true);
-            StoredMessage shown =
-                    anotherRun(world, owner).newPass().readDrop().getFirst().message();
+            StoredMessage shown = read(world, anotherRun(world, owner)).getFirst();
             hosts.getFirst().setPaused(false);
             hosts.getLast().setPaused(true);
 
-            anotherRun(world, owner).remove(Map.of(shown.stream(), shown.seq()), 0, world.now());
+            acknowledge(world, anotherRun(world, owner), shown);
 
             hosts.getLast().setPaused(false);
             hosts.forEach(it -> it.disk().setFreeSpace(SimDisk.PLENTY));
@@ -680,7 +647,6 @@ class DropStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/liar-and-full-host-hide-a-letter.md")
     void notEvenFromOneReader() throws Exception {
         readTenTimesBesideALiarAndAFullHost(10);
     }
@@ -715,10 +681,9 @@ class DropStoriesTest {
             MailStore run = anotherRun(world, owner);
             resendByAddress(world, sender, run);
             sender.sendAndWait("s", drop, 0, "key");
-            MailStore.Pass pass = run.newPass();
-            assertThat(pass.read()).hasSize(1);
-            assertThat(pass.readDrop()).isEmpty();
-            run.remove(Map.of("again", 0L), Long.MAX_VALUE, world.now());
+            List<StoredMessage> shown = read(world, run);
+            assertThat(shown).hasSize(1);
+            acknowledge(world, run, shown.getFirst());
 
             world.skipDays(10);
 
@@ -728,7 +693,6 @@ class DropStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/false-gap-after-acked-letter.md")
     void noGapFollowsALetterThatStayedOnlyForARepeat() throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
@@ -750,8 +714,27 @@ class DropStoriesTest {
     }
 
     private static MailStore anotherRun(World world, Owner of) {
-        return new MailStore(new HostedStorage(
-                world.client().network(), () -> {}, of.keys, world.token(QUOTA), new AtomicLong(), _ -> {}));
+        return new MailStore(new HostedMail(world.client().network(), () -> {}, of.keys, world.token(QUOTA), _ -> {}));
+    }
+
+    /** All that a new connection to that run is shown. */
+    private static List<StoredMessage> read(World world, MailStore run) throws StorageFailure {
+        MailStore.Pass pass = run.newPass(world.now());
+        var shown = new ArrayList<StoredMessage>();
+        for (var page = pass.read(world.now()); !page.isEmpty(); page = pass.read(world.now()))
+            page.forEach(it -> shown.add(it.message()));
+        pass.close();
+        return shown;
+    }
+
+    private static List<String> textsIn(World world, MailStore run) throws StorageFailure {
+        return read(world, run).stream().map(it -> new Owner.Read(0, it).text()).toList();
+    }
+
+    /** On a new connection, and with all that the run can then erase. */
+    private static void acknowledge(World world, MailStore run, StoredMessage upTo) throws StorageFailure {
+        run.acknowledge(List.of(new MailStore.Ack(run.newPass(world.now()), upTo.stream(), upTo.seq())), world.now());
+        run.sweep(true);
     }
 
     private static void resendByAddress(World world, Sender sender, MailStore to) {
@@ -762,9 +745,8 @@ class DropStoriesTest {
         assertThat(to.store(List.of(resend), world::now, _ -> {})).containsExactly(MailStore.Verdict.SAFE);
     }
 
-    private void tellOfTwoRunsThatMeetAResend(boolean hasNoRoomForKeys) throws Exception {
+    private void tellOfTwoRunsThatMeetAResend(boolean areFull) throws Exception {
         tell(world -> {
-            world.hasNoRoomForKeys = hasNoRoomForKeys;
             var owner = new Owner(world, world.token(QUOTA));
             DropAddress drop = owner.address();
             var sender = new Sender(world);
@@ -779,6 +761,7 @@ class DropStoriesTest {
             assertThat(owner.readAll()).containsExactly("again/0");
             rejoin.run();
             world.sleep(300);
+            if (areFull) world.setFreeSpace(0);
 
             world.cut(owner.machine, it -> it != lone);
             rejoin = world.cut(lone, it -> it != owner.machine);
@@ -917,11 +900,11 @@ class DropStoriesTest {
 
             Owner back = owner.onAnotherMachine();
             assertThat(back.readAll()).isEmpty();
-            assertThat(back.drop.lacksLetter()).isTrue();
+            assertThat(back.pass.reading().lacksLetter()).isTrue();
             rejoin.run();
             world.await("both letters", () -> back.read.size() == 2);
             assertThat(back.readAll()).containsExactly("s/0", "s/1");
-            assertThat(back.drop.lacksLetter()).isFalse();
+            assertThat(back.pass.reading().lacksLetter()).isFalse();
         });
     }
 

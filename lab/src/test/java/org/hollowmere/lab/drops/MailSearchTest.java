@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -81,7 +80,6 @@ class MailSearchTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/letter-comes-again-at-full-hosts.md")
     void aStoryThatStillRepeatsALetter() throws Exception {
         World.run(506298, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed stories of a mailbox with hosts, in virtual time. The {@link MailModel} judges them too. */
 @Tag("slow")
@@ -79,7 +78,6 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/liar-splits-an-election.md")
     void evenIfAnotherRouterPinsThatCopyMeanwhile() throws Exception {
         tellOfAWithheldDetaching(true);
     }
@@ -235,7 +233,6 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/moved-mail-unseen-by-connected-reader.md")
     void alsoIfThatMailIsOldAndHasMoved() throws Exception {
         tell(() -> {
             MailRouter mover = withOneCopy();
@@ -586,7 +583,6 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/label-changes-between-connections.md")
     void anAnswerThatAnotherRouterStoresHasOneLabelOnEveryConnection() throws Exception {
         tell(() -> {
             MailRouter second = opened();
@@ -786,7 +782,6 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/half-moved-mail-comes-again.md")
     void norAtAnotherRouter() throws Exception {
         tell(() -> {
             emptiedAfterHalfAMove().machine.kill();

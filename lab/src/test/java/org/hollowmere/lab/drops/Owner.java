@@ -9,20 +9,18 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.HostedDrop;
-import org.hollowmere.mail.hosts.HostedStorage;
+import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Signal;
@@ -69,12 +67,12 @@ final class Owner {
         this.token = token;
         machine = world.newMachine();
         SimProcess process = machine.launch();
-        var storage = new HostedStorage(world.join(process), () -> {}, keys, token, new AtomicLong(1 << 20), _ -> {});
+        var storage = new HostedMail(world.join(process), () -> {}, keys, token, _ -> {});
         drop = storage.drop().orElseThrow();
-        store = new MailStore(world.hasNoRoomForKeys ? refusingKeys(storage) : storage);
-        pass = store.newPass();
+        store = new MailStore(world.hasNoRoomForFacts ? refusingFacts(storage) : storage);
+        pass = store.newPass(world.now());
         World.spawn(process, () -> {
-            if (follows) pass.follow(news::raise);
+            if (follows) pass.reading().follow(news::raise);
             while (true) work();
         });
     }
@@ -107,7 +105,7 @@ final class Owner {
     }
 
     void poll() {
-        pass.poll();
+        pass.reading().poll();
         news.raise();
     }
 
@@ -125,42 +123,42 @@ final class Owner {
         world.await("an ack", toAcknowledge::isEmpty);
     }
 
-    private Storage refusingKeys(HostedStorage storage) {
+    private MailStorage refusingFacts(MailStorage storage) {
         InvocationHandler handler = (_, method, arguments) -> {
-            boolean writesKeys = method.getName().equals("write")
-                    && arguments[0] instanceof List<?> items
-                    && items.stream().anyMatch(it -> ((Storage.Item) it).name().section() == Storage.Section.KEYS);
-            if (world.hasNoRoomForKeys && (writesKeys || method.getName().equals("writeUnder")))
-                throw new StorageFailure(StorageFailure.Kind.OVER_QUOTA, "There is no room for keys.", "Wait.");
+            if (world.hasNoRoomForFacts && List.of("write", "prepare").contains(method.getName()))
+                throw new StorageFailure(StorageFailure.Kind.DISK_FULL, "There is no room for facts.", "Wait.");
             try {
                 return method.invoke(storage, arguments);
             } catch (InvocationTargetException e) {
                 throw e.getTargetException();
             }
         };
-        return (Storage)
-                Proxy.newProxyInstance(Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), handler);
-    }
-
-    private void onShown(StoredMessage message) {
-        pass.onShown(message);
-        read.add(new Read(world.now(), message));
+        return (MailStorage)
+                Proxy.newProxyInstance(MailStorage.class.getClassLoader(), new Class<?>[] {MailStorage.class}, handler);
     }
 
     private void work() throws IOException {
-        Futures.await(news, Duration.ofHours(1));
+        boolean isWaiting = pass.reading().isWaiting();
+        Futures.await(news, isWaiting ? Duration.ofSeconds(5) : Duration.ofHours(1));
+        if (isWaiting) pass.reading().askAgain();
         try {
             store.setDropOpen(true);
-            var _ = store.readersLabels(1);
+            var _ = pass.readersLabels(1, true);
             isOpen = true;
-            for (var shown = pass.readDrop(); !shown.isEmpty(); shown = pass.readDrop())
-                shown.forEach(it -> onShown(it.message()));
+            for (var page = pass.read(world.now()); !page.isEmpty(); page = pass.read(world.now())) {
+                for (MailStore.Shown it : page) {
+                    pass.onShown(it);
+                    read.add(new Read(world.now(), it.message()));
+                }
+            }
             if (isSlowToErase) return;
             List<Read> batch = List.copyOf(toAcknowledge);
-            var acks = new LinkedHashMap<String, Long>();
-            batch.forEach(it -> acks.merge(it.message.stream(), it.message.seq(), Math::max));
-            store.remove(acks, Long.MAX_VALUE, world.now());
+            List<MailStore.Ack> acks = batch.stream()
+                    .map(it -> new MailStore.Ack(pass, it.message.stream(), it.message.seq()))
+                    .toList();
+            if (!acks.isEmpty()) store.acknowledge(acks, world.now());
             batch.forEach(_ -> acknowledged.add(toAcknowledge.remove()));
+            if (store.needsSweep()) store.sweep(true);
         } catch (StorageFailure _) {
             world.sleep(1);
             news.raise();

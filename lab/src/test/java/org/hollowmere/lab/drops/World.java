@@ -127,8 +127,8 @@ final class World {
     /** By their seats. */
     final List<Host> hosts = new ArrayList<>();
 
-    /** Owners that start while this is set have their keys and pins refused until it is cleared. */
-    boolean hasNoRoomForKeys;
+    /** Owners that start while this is set have all their facts refused until it is cleared, as if no reserve were left. */
+    boolean hasNoRoomForFacts;
 
     Sleep sleepOfNewRouters = Sleep.NEVER;
 
@@ -254,6 +254,11 @@ final class World {
         liar.start();
         awaitAllServing();
         return liar;
+    }
+
+    /** As other files would. */
+    void setFreeSpace(long bytes) {
+        hosts.forEach(host -> host.machine.disk().setFreeSpace(bytes));
     }
 
     /** Until the result is run. */

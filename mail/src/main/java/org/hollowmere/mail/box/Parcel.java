@@ -159,13 +159,6 @@ public record Parcel(
         return new Parcel(position, label, from, storedAt, left, asker, attempt, header);
     }
 
-    List<KeyPin> keyed() {
-        return letters.stream()
-                .filter(it -> it.digest.length > 0)
-                .map(it -> KeyPin.of(this, it))
-                .toList();
-    }
-
     /** Whether it was converted from a file that had no times. */
     public boolean isUndated() {
         return storedAt == Import.UNDATED;
