@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.hollowmere.store.platform.Disk;
 import org.hollowmere.store.platform.Platform;
@@ -42,6 +43,15 @@ public final class FaultyDisk {
                     if (method.getName().equals(name) && fails.test(arguments)) throw failure;
                     return invoke(method, real, arguments);
                 },
+                action);
+    }
+
+    /** The disk only says that it has so much. */
+    public static <T> T withFreeSpace(LongSupplier bytes, ScopedValue.CallableOp<T, Exception> action)
+            throws Exception {
+        return withDisk(
+                real -> (_, method, arguments) ->
+                        method.getName().equals("freeSpace") ? bytes.getAsLong() : invoke(method, real, arguments),
                 action);
     }
 

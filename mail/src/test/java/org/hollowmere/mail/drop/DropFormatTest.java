@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
@@ -94,6 +95,61 @@ class DropFormatTest {
                 .hasSameSizeAs(seal(letter(Optional.empty()), owner).sealed());
         assertThatThrownBy(() -> owner.open(seal(letter(Optional.of(owner)), owner)))
                 .hasMessageContaining("somebody else's");
+    }
+
+    @Test
+    void aTicketGivesItsLabelOnlyToItsSenderAndOnlyFromItsPeer() {
+        for (Object label : List.of("", "7", 7L, Long.MIN_VALUE, "\u20ac".repeat(256))) {
+            byte[] ticket = Heading.ticket(SENDER, address(6), label);
+            byte[] header = new Heading(Optional.of(owner.address(HOSTS)), ticket, ticket).toBytes();
+            Heading answer = Heading.of(header, address(6));
+
+            assertThat(header).hasSizeLessThanOrEqualTo(Message.MAX_HEADER);
+            assertThat(answer.answeredLabel(SENDER, address(6))).contains(label);
+            assertThat(answer.answeredLabel(SENDER, address(7))).isEmpty();
+            assertThat(answer.answeredLabel(seed(6), address(6))).isEmpty();
+            assertThat(Heading.of(header, address(7)))
+                    .as("it names another's drop")
+                    .isSameAs(Heading.NONE);
+        }
+    }
+
+    @Test
+    void aLettersLengthDoesNotShowThatItIsAnAnswer() throws Malformed {
+        byte[] ticket = Heading.ticket(SENDER, address(6), UUID.randomUUID().toString());
+        for (int length = 0; length < 256; length += 16) {
+            var plain = new Message(new byte[length]);
+            Envelope answer =
+                    seal(of(plain.withHeader(new Heading(Optional.empty(), ticket, ticket).toBytes())), owner);
+
+            assertThat(answer.sealed()).hasSameSizeAs(seal(of(plain), owner).sealed());
+            assertThat(owner.open(answer).heading().answers()).isEqualTo(ticket);
+        }
+    }
+
+    @Test
+    void aLetterFromBeforeHeadersIsReadWhateverItsPadding() throws Malformed {
+        for (int padding = 0; padding < 4; padding++) {
+            var old = new WireWriter()
+                    .i64(1)
+                    .i64(0)
+                    .zeros(3)
+                    .u16(1)
+                    .blob(new byte[0])
+                    .u32(1)
+                    .u8(42);
+
+            Message read = Letter.read(new WireReader(old.zeros(padding).toBytes()))
+                    .messages()
+                    .getFirst();
+
+            assertThat(read.data()).containsExactly(42);
+            assertThat(read.header()).isEmpty();
+        }
+    }
+
+    private static Letter of(Message message) {
+        return new Letter(1, 0, Optional.empty(), false, Optional.empty(), List.of(message));
     }
 
     private static Letter letter(Optional<DropSecrets> replyTo) {

@@ -310,7 +310,7 @@ public final class Database implements Closeable {
         Interrupts.deferDuring(() -> withJournal(channel -> {
             if (channel.size() >= bytes) return;
             for (channel.position(channel.size()); channel.position() < bytes; )
-                channel.write(ByteBuffer.allocate(ZEROS));
+                channel.write(ByteBuffer.allocate((int) Math.min(ZEROS, bytes - channel.position())));
             Platform.current().disk().force(channel, journal);
         }));
     }

@@ -2,6 +2,7 @@ package org.hollowmere.mail.drop;
 
 import java.nio.charset.StandardCharsets;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -23,7 +24,7 @@ public final class DropTarget implements Target {
 
     @Override
     public void run(Input in) throws Malformed {
-        switch (in.below(6)) {
+        switch (in.below(7)) {
             case 0 -> DropAddress.parse(new String(in.rest(), StandardCharsets.UTF_8));
             case 1 -> {
                 String text = Encoding.armour(DropAddress.PREFIX, in.rest());
@@ -41,6 +42,11 @@ public final class DropTarget implements Target {
                         .toBytes()));
             }
             case 4 -> Letter.read(new WireReader(in.rest()));
+            case 6 -> {
+                Heading heading = Heading.of(in.rest(), KEYS.address(Suite.crypto()));
+                var _ = heading.answeredLabel(KEYS, KEYS.address(Suite.crypto()));
+                if (heading.toBytes().length > Message.MAX_HEADER) throw new AssertionError("it could not be sent");
+            }
             default -> DropSecrets.shownBy(in.rest(), null);
         }
     }

@@ -1,0 +1,276 @@
+package org.hollowmere.lab.drops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.lab.faults.LyingHost;
+import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.mail.box.Parcel;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.FactStore.Finding;
+import org.hollowmere.mail.facts.FactStore.Finding.Missing;
+import org.hollowmere.mail.facts.Key;
+import org.hollowmere.mail.facts.LetterFeed;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.hosts.HostedMail;
+import org.hollowmere.node.Deadline;
+import org.hollowmere.store.wire.Suite;
+import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What {@link HostedMail} promises to the planner, at three real hosts in virtual time. */
+@org.junit.jupiter.api.Tag("slow")
+class HostedStorageTest {
+    /** A message takes at most 600 ms each way. */
+    private static final long ROUND_TRIP_MILLIS = 1_300;
+
+    private static final Fact ACK = new Fact.Ack(List.of(new Fact.Ack.Entry(1, 2, 3, true, 0)));
+
+    /** One run of the mailbox, on a machine of its own. */
+    private static final class Run {
+        final World world;
+        final SimMachine machine;
+        final HostedMail mail;
+        final List<Fact> facts = new ArrayList<>();
+        final long writer;
+        long count;
+
+        Run(World world) throws StorageFailure {
+            this.world = world;
+            machine = world.newMachine();
+            mail = new HostedMail(world.join(machine.launch()), () -> {}, world.root, world.token(8 << 20), _ -> {});
+            writer = world.random.nextLong();
+            mail.list(false, facts::add);
+        }
+
+        Position store(int bytes) throws StorageFailure {
+            Position at = offer(bytes);
+            assertThat(failures).isEmpty();
+            return at;
+        }
+
+        Map<Position, StorageFailure> failures = Map.of();
+
+        Position offer(int bytes) throws StorageFailure {
+            var at = new Position(world.now() / 1000, writer, ++count);
+            var parcel = new Parcel(
+                    at,
+                    StreamLabels.of(count),
+                    world.root.address(Suite.crypto()),
+                    world.now(),
+                    List.of(new Parcel.Letter(0, new byte[0], new byte[bytes])),
+                    Asker.UNKNOWN,
+                    null,
+                    new byte[0]);
+            failures = mail.append(
+                    List.of(parcel),
+                    List.of(),
+                    Map.of(at, new Deadline(Long.MAX_VALUE, world.now() + 40_000, world::now)),
+                    world.now());
+            return at;
+        }
+
+        List<Position> letters() throws StorageFailure {
+            try (LetterFeed feed = mail.letters()) {
+                return drain(feed);
+            }
+        }
+
+        Finding find(Position letter) throws StorageFailure {
+            return mail.find(List.of(letter)).get(letter);
+        }
+
+        long millisOf(World.Work work) throws Exception {
+            long began = world.now();
+            work.run();
+            return world.now() - began;
+        }
+    }
+
+    @Test
+    void aReceiptAndAnAckEachTakeOneRoundTripWhileAHostIsDown() throws Exception {
+        World.run(Seeds.of(1), world -> {
+            var run = new Run(world);
+            run.store(10);
+            world.hosts.getFirst().machine.setPaused(true);
+
+            for (int i = 0; i < 5; i++) {
+                assertThat(run.millisOf(() -> run.store(10))).isLessThan(ROUND_TRIP_MILLIS);
+                assertThat(run.millisOf(() -> run.mail.write(List.of(ACK)))).isLessThan(ROUND_TRIP_MILLIS);
+            }
+
+            var next = new Run(world);
+            assertThat(next.facts).hasSize(5).containsOnly(ACK);
+            assertThat(next.letters()).hasSize(6);
+        });
+    }
+
+    @Test
+    void aListingBringsOnlyWhatIsNewAndSaysWhetherAllHaveAnswered() throws Exception {
+        World.run(Seeds.of(2), world -> {
+            var run = new Run(world);
+            var other = new Run(world);
+            other.mail.write(Collections.nCopies(1500, ACK));
+            run.mail.write(List.of(ACK));
+
+            assertThat(run.mail.list(true, run.facts::add)).isTrue();
+            world.hosts.getLast().machine.kill();
+            other.mail.write(List.of(ACK));
+            assertThat(run.mail.list(true, run.facts::add)).isFalse();
+
+            assertThat(run.facts).hasSize(1501);
+            assertThat(run.mail.oldestLetter()).isEmpty();
+            world.hosts.getFirst().machine.kill();
+            assertThatThrownBy(() -> run.mail.list(false, run.facts::add)).isInstanceOf(StorageFailure.class);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(LyingHost.Lie.class)
+    void aLiarHidesNothingThatTheOthersHaveAndStopsNoListing(LyingHost.Lie lie) throws Exception {
+        World.run(Seeds.of(3), world -> {
+            var first = new Run(world);
+            Position kept = first.store(10);
+            Position erased = first.store(10);
+            first.mail.write(List.of(ACK));
+            first.mail.erase(List.of(erased));
+            world.sleep(10);
+            world.restartAsLiar(lie);
+
+            for (int i = 0; i < 4; i++) {
+                var run = new Run(world);
+                run.mail.list(true, run.facts::add);
+                assertThat(run.facts).containsExactly(ACK);
+                assertThat(run.letters()).containsExactly(kept);
+                assertThat(run.find(kept)).isInstanceOf(Finding.Stored.class);
+                assertThat(run.find(erased)).isEqualTo(Missing.ERASED);
+            }
+        });
+    }
+
+    @Test
+    void aPickLearnsOfAHigherBallot() throws Exception {
+        World.run(Seeds.of(4), world -> {
+            var run = new Run(world);
+            var rival = new Run(world);
+            var pick = new Fact.Pick(run.store(10), 1, 5, 1, List.of());
+            assertThat(run.mail.prepare(5, run.facts::add)).isEqualTo(5);
+            assertThat(run.mail.write(List.of(pick))).isEqualTo(5);
+
+            assertThat(rival.mail.prepare(9, rival.facts::add)).isEqualTo(9);
+
+            assertThat(rival.facts).containsExactly(pick);
+            assertThat(run.mail.write(List.of(pick))).isEqualTo(9);
+            assertThat(run.mail.prepare(7, run.facts::add)).isEqualTo(9);
+        });
+    }
+
+    @Test
+    void aFailedParcelIsGivenOnlyByLaterFeedsEvenIfOneSilentHostAloneHasIt() throws Exception {
+        World.run(Seeds.of(5), world -> {
+            var run = new Run(world);
+            LetterFeed open = run.mail.letters();
+            open.follow(() -> {});
+            Position stored = run.store(10);
+            world.hosts.subList(0, 2).forEach(it -> it.machine.disk().setFreeSpace(1));
+            Position failed = run.offer(10);
+            assertThat(run.failures).containsOnlyKeys(failed);
+            world.hosts.getLast().machine.setPaused(true);
+            LetterFeed later = new Run(world).mail.letters();
+            later.follow(() -> {});
+            assertThat(drain(later)).containsExactly(stored);
+            assertThat(run.find(failed)).isEqualTo(Missing.UNHEARD);
+            assertThat(drainFor(later, world, 100)).isEmpty();
+
+            world.hosts.getLast().machine.setPaused(false);
+
+            assertThat(drainFor(later, world, 100)).containsExactly(failed);
+            assertThat(drainFor(open, world, 100)).containsExactly(stored);
+        });
+    }
+
+    @Test
+    void aFeedThatLagsGetsEachOfTheRunsOwnParcelsOnce() throws Exception {
+        World.run(Seeds.of(6), world -> {
+            var run = new Run(world);
+            LetterFeed feed = run.mail.letters();
+            assertThat(drain(feed)).isEmpty();
+            var stored = new ArrayList<Position>();
+            for (int i = 0; i < 12; i++) stored.add(run.store(300_000));
+
+            assertThat(drain(feed)).isEqualTo(stored);
+        });
+    }
+
+    @Test
+    void aFloorTakesAcksEightDaysAfterTheirMailAndKeysLater() throws Exception {
+        World.run(Seeds.of(7), world -> {
+            var run = new Run(world);
+            Position letter = run.store(10);
+            Fact done = new Fact.Done(List.of(new Key(1, 2, 3, false)));
+            run.mail.write(List.of(ACK, done));
+            assertThat(run.mail.oldestLetter()).hasValue(letter.began());
+            run.mail.erase(List.of(letter));
+            world.sleep(10);
+            assertThat(run.mail.oldestLetter()).hasValue(Long.MAX_VALUE);
+            assertThat(run.find(letter.withCount(99))).isEqualTo(Missing.NEVER_STORED);
+
+            for (int days : List.of(7, 9, 33)) {
+                var floor =
+                        new Fact.Floor(letter.began() + Duration.ofDays(days).toSeconds());
+                run.mail.raiseFloor(floor.began());
+                List<Fact> left =
+                        days == 7 ? List.of(ACK, done, floor) : days == 9 ? List.of(done, floor) : List.of(floor);
+                assertThat(new Run(world).facts).containsExactlyInAnyOrderElementsOf(left);
+                assertThat(run.find(letter)).isEqualTo(Missing.ERASED);
+            }
+        });
+    }
+
+    @Test
+    void hostsWithNoFreeBlockTakeFactsAndErasuresButNoMail() throws Exception {
+        World.run(Seeds.of(8), world -> {
+            var run = new Run(world);
+            Position letter = run.store(10);
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(1));
+
+            run.offer(10);
+            assertThat(run.failures.values()).map(StorageFailure::kind).containsExactly(StorageFailure.Kind.DISK_FULL);
+            var big = new Fact.Skip.Range[4096];
+            Arrays.fill(big, new Fact.Skip.Range(0, 0));
+            assertThatThrownBy(() -> {
+                        for (int i = 0; i < 100; i++) run.mail.write(List.of(new Fact.Skip(letter, i, List.of(big))));
+                    })
+                    .hasMessageContaining("full");
+            run.mail.write(List.of(ACK));
+            run.mail.erase(List.of(letter));
+
+            assertThat(new Run(world).facts).contains(ACK).hasSizeGreaterThan(15);
+            assertThat(run.letters()).isEmpty();
+        });
+    }
+
+    private static List<Position> drain(LetterFeed feed) throws StorageFailure {
+        var all = new ArrayList<Position>();
+        for (List<StoredLetter> page; !(page = feed.next()).isEmpty(); ) page.forEach(it -> all.add(it.position()));
+        return all;
+    }
+
+    private static List<Position> drainFor(LetterFeed feed, World world, int seconds) throws Exception {
+        var all = new ArrayList<Position>();
+        for (int i = 0; i < seconds; i++, world.sleep(1)) all.addAll(drain(feed));
+        return all;
+    }
+}
