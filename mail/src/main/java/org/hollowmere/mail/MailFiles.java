@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +15,8 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.Placement.Unsuitable;
-import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.OneCopyStorage;
-import org.hollowmere.mail.box.Scratch;
 import org.hollowmere.mail.box.SpoolingStorage;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.StorageFailure;
@@ -189,9 +186,6 @@ final class MailFiles {
         directory.markMailbox(name, false);
         if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
         if (Files.exists(unpublishedMark(name))) PrivateFiles.delete(unpublishedMark(name));
-        if (Files.exists(refusedToken(name)) && Files.exists(directory.mailFile(name)))
-            PrivateFiles.settle(
-                    Files.copy(directory.mailFile(name), emptiedFile(name), StandardCopyOption.REPLACE_EXISTING));
         Files.deleteIfExists(refusedToken(name));
         OneCopyStorage.delete(directory.mailFile(name));
     }
@@ -220,30 +214,31 @@ final class MailFiles {
     }
 
     /**
-     * While the token is saved, the file is only ever copied again: nothing is read from it or added to it. If the hosts refuse
+     * While the token is saved, the file is only ever moved again: nothing is read from it or added to it. If the hosts refuse
      * its mail, the mailbox has one copy again, unless it had hosts before the file came.
      */
     private void move(Plan plan, Token token, HostedMail hosted) throws Problem, StorageFailure, IOException {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
-            try {
-                new Move(here, new FileMail(here), hosted, Scratch::new).run(() -> {
-                    try {
-                        save(plan, token);
-                    } catch (Problem | IOException e) {
-                        throw diskFailure(name, new IOException(e));
-                    }
-                });
-            } catch (StorageFailure e) {
-                if (!e.isRefusal()) throw e;
-                if (!isBackup) throw abandonMove(name, here, hosted, e);
-                setAside(name, e);
-            }
+            StorageFailure refusal =
+                    new Move(here, hosted).run(() -> freeze(plan, token)).orElse(null);
+            if (refusal != null && !isBackup) throw keepOneCopy(name, refusal);
+            if (refusal != null) setAside(name, refusal);
         }
         directory.markMailbox(name, false);
         Files.deleteIfExists(refusedToken(name));
         OneCopyStorage.delete(directory.mailFile(name));
+    }
+
+    private void freeze(Plan plan, Token token) throws StorageFailure {
+        try {
+            save(plan, token);
+        } catch (IOException e) {
+            throw diskFailure(plan.name(), e);
+        } catch (Problem e) {
+            throw new StorageFailure(Kind.DISK_FULL, String.valueOf(e.getMessage()), e.hint());
+        }
     }
 
     private void setAside(String name, StorageFailure refusal) throws Problem, IOException {
@@ -258,34 +253,21 @@ final class MailFiles {
                         refusal.getMessage());
     }
 
-    /** Returns what the reader is told. */
-    private StorageFailure abandonMove(String name, Storage here, HostedMail hosted, StorageFailure refusal)
-            throws Problem, StorageFailure, IOException {
+    /** Returns what the reader is told. A token that was saved is kept under another name, since its holder may have no other copy. */
+    private StorageFailure keepOneCopy(String name, StorageFailure refusal) throws Problem, IOException {
         if (Files.exists(directory.hostsFile(name))) {
-            forgetHosts(name, here);
+            PrivateFiles.publish(directory.hostsFile(name), refusedToken(name));
+            Files.deleteIfExists(unpublishedMark(name));
+            LoggerFactory.getLogger("mail")
+                    .warn(
+                            "The mailbox {} has one copy, since its hosts have refused its mail. To move it, open it again with a token. Its last one is in {}",
+                            name,
+                            refusedToken(name));
         }
         return new StorageFailure(
                 refusal.kind(),
                 "The hosts have refused the mail of the mailbox " + name + ", so it stays on this disk, with one copy.",
                 String.valueOf(refusal.getMessage()));
-    }
-
-    /** The token is kept under another name, since its holder may have no other copy. */
-    private void forgetHosts(String name, Storage here) throws Problem, StorageFailure, IOException {
-
-        Path token = directory.hostsFile(name);
-        PrivateFiles.publish(token, refusedToken(name));
-        Files.deleteIfExists(unpublishedMark(name));
-        LoggerFactory.getLogger("mail")
-                .warn(
-                        "The mailbox {} has one copy, since its hosts have refused its mail. To move it, open it again with a token. Its last one is in {}",
-                        name,
-                        refusedToken(name));
-    }
-
-    /** Of a mailbox that was deleted after a move was abandoned. It has no mail, but lists what hosts may still have. */
-    private Path emptiedFile(String name) throws Problem {
-        return Path.of(directory.mailFile(name) + "-emptied");
     }
 
     private Path refusedToken(String name) throws Problem {
@@ -335,7 +317,7 @@ final class MailFiles {
         PrivateFiles.replace(file, text.getBytes(StandardCharsets.ISO_8859_1));
     }
 
-    /** The mail is safe without it. A mailbox that is moving saves its token itself, once it is known to fit. */
+    /** The mail is safe without it. A mailbox that is moving saves its token itself, once its mail is uploaded. */
     private synchronized void trySave(Plan plan, Token token) {
         try {
             if (Files.notExists(directory.mailFile(plan.name()))) save(plan, token);

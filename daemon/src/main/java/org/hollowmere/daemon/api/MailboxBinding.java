@@ -1,9 +1,11 @@
 package org.hollowmere.daemon.api;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.client.Client;
@@ -18,6 +20,8 @@ import org.hollowmere.mail.Mailbox;
 import org.hollowmere.mail.MailboxCursor;
 import org.hollowmere.mail.Reader;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.Heading;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.hosts.HostedDrop;
@@ -32,7 +36,13 @@ final class MailboxBinding implements DestinationBinding, Reader {
     private static final int REMEMBERED_SENDERS = 4096;
     private static final int MAX_OVERDRAFT_BYTES = 2 << 20;
 
-    private record Origin(Address from, @Nullable String replyTo) {}
+    /** What the header of a peer's stream says. */
+    private record Origin(
+            Address from,
+            byte[] header,
+            @Nullable String replyTo,
+            byte[] ticket,
+            @Nullable Object answers) {}
 
     private final Mailbox mailbox;
     private final Outbox outbox;
@@ -99,6 +109,12 @@ final class MailboxBinding implements DestinationBinding, Reader {
     }
 
     @Override
+    public byte[] ticketOf(String label) {
+        Origin origin = origins.get(label);
+        return origin == null ? new byte[0] : origin.ticket;
+    }
+
+    @Override
     public @Nullable Stream incoming(String label) {
         return mailbox.liveStream(label);
     }
@@ -159,10 +175,12 @@ final class MailboxBinding implements DestinationBinding, Reader {
                 "data",
                 stored.data());
         if (again) line.put("again", true);
-        StoredMessage.Posting posting = stored.posting();
-        if (posting != null && posting.replyTo() != null) line.put("reply_to", posting.replyTo());
-        if (posting != null && posting.followsGap()) line.put("gap", true);
-        noteOrigin(stored);
+        StoredMessage.Posting posting = Objects.requireNonNull(stored.posting());
+        Origin origin = noteOrigin(stored, posting);
+        Object answers = posting.asked() != null ? posting.asked() : origin.answers;
+        if (answers != null) line.put("answers", answers);
+        if (origin.replyTo != null) line.put("reply_to", origin.replyTo);
+        if (posting.followsGap()) line.put("gap", true);
         boolean taken = outputQueue.addStoredMessage(line, stored.data(), () -> {
             putBack.run();
             retry.after(RETRY_MILLIS);
@@ -233,13 +251,23 @@ final class MailboxBinding implements DestinationBinding, Reader {
         labelledStreams.onClosed(stream, reason);
     }
 
-    private void noteOrigin(StoredMessage stored) {
-        StoredMessage.Posting posting = stored.posting();
+    private Origin noteOrigin(StoredMessage stored, StoredMessage.Posting posting) {
         Stream live = mailbox.liveStream(stored.stream());
-        boolean hasOtherLabel =
-                live != null && labelledStreams.of(live) != null && labelledStreams.named(stored.stream()) == null;
-        if ((posting == null || !posting.isInDrop()) && !hasOtherLabel) return;
-        origins.putLast(stored.stream(), new Origin(stored.from(), posting == null ? null : posting.replyTo()));
+        LabelledStream sentOn = live == null ? null : labelledStreams.of(live);
+        boolean hasOtherLabel = sentOn != null && labelledStreams.named(stored.stream()) == null;
+        Origin origin = origins.get(stored.stream());
+        if (origin == null || !Arrays.equals(origin.header, posting.header())) {
+            Heading heading = Heading.of(posting.header(), stored.from());
+            origin = new Origin(
+                    stored.from(),
+                    posting.header(),
+                    heading.replyTo().map(DropAddress::revealText).orElse(null),
+                    heading.ticket(),
+                    outbox.labelAnsweredBy(heading, stored.from())
+                            .orElse(sentOn != null && hasOtherLabel ? sentOn.label() : null));
+        }
+        if (posting.isInDrop() || origin.replyTo != null || hasOtherLabel) origins.putLast(stored.stream(), origin);
         if (origins.size() > REMEMBERED_SENDERS) origins.pollFirstEntry();
+        return origin;
     }
 }

@@ -72,7 +72,7 @@ class HostedStorageTest {
                     world.now(),
                     List.of(new Parcel.Letter(0, new byte[0], new byte[bytes])),
                     Asker.UNKNOWN,
-                    null,
+                    Position.START,
                     new byte[0]);
             failures = mail.append(
                     List.of(parcel),

@@ -415,7 +415,7 @@ public final class MailStore implements AutoCloseable {
     private static Shown shown(Showing it) {
         StoredLetter letter = it.letter();
         var posting = new StoredMessage.Posting(
-                letter.heading(), letter.position().isInDrop(), letter.label(), it.followsGap());
+                letter.header(), letter.position().isInDrop(), letter.label(), it.followsGap());
         return new Shown(
                 new StoredMessage(
                         it.label(), it.name().seq(), letter.from(), it.part().data(), posting),

@@ -13,7 +13,6 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
-import org.hollowmere.mail.drop.Heading;
 import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Position;
@@ -21,12 +20,11 @@ import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Some messages of one stream, in order. They are one record, so a host has all of them or none.
  *
- * @param attempt null unless it was first written to hosts
+ * @param previous the parcel before it on its stream, which has had its receipt. It is the start if none is known.
  * @param header that of its stream's first message
  */
 public record Parcel(
@@ -36,14 +34,14 @@ public record Parcel(
         long storedAt,
         List<Letter> letters,
         Asker asker,
-        @Nullable Attempt attempt,
+        Position previous,
         byte[] header) {
     /** What a letter adds to a parcel besides its data, at most. */
     static final int LETTER_OVERHEAD = 32;
 
     private static final int VERSION = 1;
 
-    // Each adds so much to the version.
+    // Each adds so much to the version. Only earlier releases wrote the first, which is skipped.
     private static final int HAS_ATTEMPT = 1;
     private static final int HAS_ASKER = 2;
     private static final int HAS_PREVIOUS = 4;
@@ -61,39 +59,25 @@ public record Parcel(
         }
     }
 
-    /**
-     * What a {@link LogRecovery} needs to know of the write.
-     *
-     * @param deadline by the network's time. It has had no receipt after that.
-     * @param settledUpTo each of its writer's parcels up to this count is on two hosts, or void, or was never written
-     * @param previous the parcel before it on its stream, which has had its receipt. It is the start if none is known.
-     */
-    record Attempt(long deadline, long settledUpTo, Position previous) {}
-
     /** With no letters yet. */
     Parcel(Position position, Object label, Address from, long storedAt) {
-        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, null, new byte[0]);
+        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, Position.START, new byte[0]);
     }
 
     public Parcel at(Position other) {
-        return new Parcel(other, label, from, storedAt, letters, asker, attempt, header);
+        return new Parcel(other, label, from, storedAt, letters, asker, previous, header);
     }
 
     Parcel askedBy(Asker reader) {
-        return new Parcel(position, label, from, storedAt, letters, reader, attempt, header);
+        return new Parcel(position, label, from, storedAt, letters, reader, previous, header);
     }
 
-    Parcel with(Attempt first) {
-        return new Parcel(position, label, from, storedAt, letters, asker, first, header);
-    }
-
-    /** @param previous the parcel before it on its stream, which has had its receipt */
-    public Parcel after(Position previous) {
-        return with(new Attempt(0, 0, previous));
+    public Parcel after(Position other) {
+        return new Parcel(position, label, from, storedAt, letters, asker, other, header);
     }
 
     Parcel withHeader(byte[] other) {
-        return new Parcel(position, label, from, storedAt, letters, asker, attempt, other);
+        return new Parcel(position, label, from, storedAt, letters, asker, previous, other);
     }
 
     /** @param isRemote whether hosts keep it */
@@ -106,9 +90,9 @@ public record Parcel(
                 asker,
                 from,
                 sentAt,
-                previous(),
+                previous,
                 true,
-                Heading.of(header, from),
+                header,
                 letters.stream()
                         .map(it -> new StoredLetter.Part(
                                 it.seq, it.digest.length == 0 ? null : Key.of(it.digest, sentAt, false), it.data))
@@ -123,10 +107,6 @@ public record Parcel(
         return Bytes.i64(Suite.hash("mail label", Bytes.of(writer), asker.toBytes(), text), 0);
     }
 
-    Position previous() {
-        return attempt == null ? Position.START : attempt.previous;
-    }
-
     Note blankNote() {
         return new Note(position, label.toString(), 0, asker());
     }
@@ -138,14 +118,13 @@ public record Parcel(
 
     public Item toItem() {
         boolean hasAsker = !asker.equals(Asker.UNKNOWN);
-        boolean hasPrevious = !previous().equals(Position.START);
-        int parts = (attempt != null ? HAS_ATTEMPT : 0) + (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
+        boolean hasPrevious = !previous.equals(Position.START);
+        int parts = (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
         if (header.length > 0) parts += HAS_HEADER;
         var out = new WireWriter(size()).u8(VERSION + parts).flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
-        if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
-        if (hasPrevious) out.bytes(previous().toBytes());
+        if (hasPrevious) out.bytes(previous.toBytes());
         if (hasAsker) out.bytes(asker.toBytes());
         if (header.length > 0) out.blob(header);
         for (Letter letter : letters) {
@@ -165,7 +144,7 @@ public record Parcel(
         List<Letter> left = letters.stream()
                 .map(it -> seqs.test(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
                 .toList();
-        return new Parcel(position, label, from, storedAt, left, asker, attempt, header);
+        return new Parcel(position, label, from, storedAt, left, asker, previous, header);
     }
 
     List<KeyPin> keyed() {
@@ -186,7 +165,7 @@ public record Parcel(
 
     /** A little more than its length as bytes. */
     public int size() {
-        return (attempt == null && asker.equals(Asker.UNKNOWN) ? 64 : 112)
+        return (previous.equals(Position.START) && asker.equals(Asker.UNKNOWN) ? 64 : 112)
                 + 3 * label.toString().length()
                 + header.length
                 + letters.stream()
@@ -198,21 +177,17 @@ public record Parcel(
         var in = new WireReader(item.body());
         int parts =
                 Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS + HAS_HEADER) - VERSION;
-        if ((parts & (HAS_ATTEMPT | HAS_PREVIOUS)) == HAS_PREVIOUS)
-            throw new Malformed("only hosts keep a previous parcel");
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
         Address from = new Address(in.bytes(Address.SIZE));
         long storedAt = in.i64();
-        Attempt attempt = (parts & HAS_ATTEMPT) == 0
-                ? null
-                : new Attempt(in.i64(), in.i64(), (parts & HAS_PREVIOUS) == 0 ? Position.START : Position.read(in));
+        if ((parts & HAS_ATTEMPT) != 0) in.skip(2 * Long.BYTES);
+        Position previous = (parts & HAS_PREVIOUS) == 0 ? Position.START : Position.read(in);
         Asker asker = (parts & HAS_ASKER) != 0 ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
         byte[] header = (parts & HAS_HEADER) != 0 ? in.blob() : new byte[0];
-        if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
         var letters = new ArrayList<Letter>();
         do letters.add(Letter.read(in));
         while (in.remaining() > 0);
-        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, attempt, header);
+        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, previous, header);
     }
 
     private static Object number(String digits) throws Malformed {

@@ -1,8 +1,6 @@
 package org.hollowmere.mail.box;
 
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.mail.drop.DropAddress;
-import org.hollowmere.mail.drop.Heading;
 import org.jspecify.annotations.Nullable;
 
 /** A message in a mailbox. Its stream's {@code label} is a string or a number, as the application wrote it. */
@@ -15,16 +13,12 @@ public record StoredMessage(
     /**
      * What else is known of one that is shown.
      *
+     * @param header that of its stream, which says where answers go and what it answers
      * @param asked the label that a reader chose for its stream, also if it is shown under another
      * @param followsGap whether the stream's messages before it have expired unread, or are lost
      */
     public record Posting(
-            Heading heading, boolean isInDrop, @Nullable Object asked, boolean followsGap) {
-        /** The address of the sender's own drop. */
-        public @Nullable String replyTo() {
-            return heading.replyTo().map(DropAddress::revealText).orElse(null);
-        }
-    }
+            byte[] header, boolean isInDrop, @Nullable Object asked, boolean followsGap) {}
 
     public StoredMessage(Object label, long seq, Address from, byte[] data) {
         this(label, seq, from, data, null);

@@ -2,7 +2,6 @@ package org.hollowmere.mail.facts;
 
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.mail.drop.Heading;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentAt by the network's time, or 0 if it is not known. A move does not change it.
  * @param previous the stream's letter before this one, or the start if none is known
  * @param isPreviousStored whether that one had its receipt when this was sent
- * @param heading where answers go, and what it answers
+ * @param header that of its stream, which says where answers go and what it answers
  * @param messages at least one. Their {@code seq}s rise, and leave out known resends.
  */
 public record StoredLetter(
@@ -26,7 +25,7 @@ public record StoredLetter(
         long sentAt,
         Position previous,
         boolean isPreviousStored,
-        Heading heading,
+        byte[] header,
         List<Part> messages) {
     public record Part(long seq, @Nullable Key key, byte[] data) {}
 

@@ -15,10 +15,8 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
-import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.HostChannel;
-import org.hollowmere.store.client.Index;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
@@ -49,9 +47,6 @@ final class HostCalls implements AutoCloseable {
 
     /** With the lines that name its records, it is a short response. */
     private static final int SHORT_PAGE_BYTES = RpcTransport.SHORT_BYTES * 3 / 4;
-    /** The names of records of this length together fit a few datagrams. */
-    private static final int INDEXED_BYTES = 24 << 10;
-
     /** Longer pages are asked for only while they come quickly. */
     private static final int FULL_PAGE_BYTES = 256 << 10;
 
@@ -105,10 +100,6 @@ final class HostCalls implements AutoCloseable {
         return unbrokenSince;
     }
 
-    boolean isClosed() {
-        return isClosed;
-    }
-
     boolean isCongested() {
         return shortWrites.isCongested();
     }
@@ -140,23 +131,6 @@ final class HostCalls implements AutoCloseable {
             wasSlow = e.kind() == Kind.CONGESTED;
             throw e;
         }
-    }
-
-    /** It waits behind long reads, but brings no bodies. */
-    Index index(Tag box, RecordId after) throws StorageFailure {
-        return index(longReads, box, after);
-    }
-
-    /** The same, as a short call. */
-    Index peekAtNames(Tag box, RecordId after) throws StorageFailure {
-        return index(shortCalls, box, after);
-    }
-
-    private Index index(GroupClient client, Tag box, RecordId after) throws StorageFailure {
-        var request = new Request.Scan(NO_CREDENTIAL, box, Optional.of(after), INDEXED_BYTES, false);
-        Index index = call(wait -> client.index(request, wait), patience.multipliedBy(4));
-        confirm(index.quorum());
-        return index;
     }
 
     /** A short page, which waits for no long one. */
@@ -268,13 +242,6 @@ final class HostCalls implements AutoCloseable {
         return shortCalls.watch(selection, credential);
     }
 
-    Optional<Entry> get(RecordId id, byte[] credential) throws StorageFailure {
-        return call(
-                wait -> longReads.get(
-                        id, credential, new Patience(Assurance.ONE_HOST, Assurance.CONFIRMED, wait.limit())),
-                patience.multipliedBy(4));
-    }
-
     /** Those that this host gives, and that verify. It does not fail. */
     List<Entry> getFrom(Address host, List<RecordId> ids, byte[] credential) {
         var entries = new ArrayList<Entry>();
@@ -292,28 +259,9 @@ final class HostCalls implements AutoCloseable {
         return entries;
     }
 
-    /** Whether every host that has answered a scan has listed that record. */
-    static boolean isListedByAll(Found found, Slice slice) {
-        long catchingUp = slice.quorum().failures().values().stream()
-                .filter(why -> why.reason() == Refusal.Reason.CATCHING_UP)
-                .count();
-        return found.holders() >= slice.quorum().standings().size() + catchingUp;
-    }
-
     /** The highest version that any host shows. */
     Optional<Entry> getHighest(RecordId id) throws StorageFailure {
         return call(wait -> longReads.get(id, Patience.all(wait.limit())), patience);
-    }
-
-    boolean showsTombstone(RecordId id) throws StorageFailure {
-        return getHighest(id).filter(Entry::isTombstone).isPresent();
-    }
-
-    /** Fails unless some host shows it. An ack may be answered on its strength, so it is written back. */
-    void requireTombstone(RecordId id) throws StorageFailure {
-        List<Entry> tombstone = List.of(
-                getHighest(id).filter(Entry::isTombstone).orElseThrow(() -> failure(Refusal.Reason.UNREACHABLE)));
-        confirm(write(tombstone).answered());
     }
 
     /** Fails unless two of them serve. */

@@ -173,7 +173,7 @@ public final class HostedDrop implements Drop {
                 sentAt,
                 letter.previous().orElse(Position.START),
                 letter.isPreviousStored(),
-                opened.heading(),
+                opened.heading().toBytes(),
                 parts));
     }
 

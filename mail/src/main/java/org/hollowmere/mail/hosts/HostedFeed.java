@@ -231,7 +231,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
         poll.isDue = true;
         audit.isDue |= watch == null;
         polledAt = Platform.current().nanoTime();
-        letters.drop.doubtRegistration();
+        if (watch != null) letters.drop.doubtRegistration();
         changed.raise();
     }
 

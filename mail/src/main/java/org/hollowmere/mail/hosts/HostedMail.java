@@ -177,6 +177,7 @@ public final class HostedMail implements MailStorage {
 
     @Override
     public LetterFeed letters() {
+        drop.doubtRegistration();
         var feed = new HostedFeed(letters, facts::hides, feeds::remove);
         synchronized (unsettled) {
             unsettled.forEach(feed::onWriting);

@@ -36,9 +36,6 @@ public final class MailFormat implements Format {
 
     static final long KEPT = 2;
 
-    /** The record of a closing, which 4498513b wrote. Its version is a time. It comes with the notes, and no floor reaches it. */
-    static final Name CLOSING = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 2));
-
     /** Its version is the highest ballot for picks. No floor reaches it. */
     static final Name BALLOT = new Name(Section.NOTES, new Position(0xffff_ffffL, 0, 3));
 

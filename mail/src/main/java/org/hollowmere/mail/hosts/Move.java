@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.Parcel;
-import org.hollowmere.mail.box.Records;
+import org.hollowmere.mail.box.Scratch;
+import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
@@ -47,22 +50,22 @@ public final class Move {
         ERASED
     }
 
-    private final Records file;
+    private final Storage file;
     private final MailStorage mail;
     private final HostedRecords hosts;
-    private final Supplier<Rows> scratch;
     private final Map<Position, Stage> tries = new LinkedHashMap<>();
 
-    /** @param mail the same file */
-    public Move(Records file, MailStorage mail, HostedMail to, Supplier<Rows> scratch) {
+    public Move(Storage file, HostedMail to) {
         this.file = file;
-        this.mail = mail;
-        this.scratch = scratch;
+        mail = new FileMail(file);
         hosts = to.records();
     }
 
-    /** It can be repeated, wherever it was cut short. Once it returns, the file can be deleted. */
-    public void run(Freezer freezer) throws StorageFailure {
+    /**
+     * It can be repeated, wherever it was cut short. Returns why the hosts have refused the mail, which they will then never show, so the
+     * file can be used again. Otherwise the file can be deleted.
+     */
+    public Optional<StorageFailure> run(Freezer freezer) throws StorageFailure {
         file.forEachPage(Section.MARKS, items -> {
             for (Item item : items) tries.put(item.name().position(), Stage.values()[Math.clamp(item.version(), 0, 3)]);
         });
@@ -70,18 +73,18 @@ public final class Move {
             Stage stage = tries.get(earlier);
             if (stage == Stage.FROZEN) {
                 freezer.freeze();
-                if (end(earlier)) return;
+                if (end(earlier)) return Optional.empty();
             }
             // This file may be a copy that was made during a move which has ended since.
             if (stage != Stage.ERASED && (stage != Stage.BEGUN || !hosts.has(Marks.endOfMove(earlier))))
                 abandon(earlier);
         }
-        if (hosts.isRevoked()) throw HostCalls.failure(Refusal.Reason.NOT_ALLOWED);
+        if (hosts.isRevoked()) return Optional.of(HostCalls.failure(Refusal.Reason.NOT_ALLOWED));
         Position move = Position.ofMove(
                 hosts.hosts.networkTime() / 1000, Platform.current().random().nextLong());
         note(move, Stage.BEGUN);
-        try (var known = new MovedMail(scratch.get());
-                Rows facts = scratch.get()) {
+        try (var known = new MovedMail(new Scratch());
+                Rows facts = new Scratch()) {
             known.load(
                     hosts,
                     tries.keySet().stream()
@@ -89,17 +92,14 @@ public final class Move {
                             .toList());
             upload(move, known, facts);
         } catch (StorageFailure e) {
-            if (e.isRefusal()) tryToAbandon(move);
-            throw e;
+            if (!e.isRefusal()) throw e;
+            tryToAbandon(move);
+            return Optional.of(e);
         }
         note(move, Stage.FROZEN);
         freezer.freeze();
         if (!end(move)) throw StorageFailure.congested();
-    }
-
-    /** After {@link #run} has failed: whether the hosts may show the file's mail, so that it must not be used again. */
-    public boolean mayHaveEnded() {
-        return tries.containsValue(Stage.FROZEN);
+        return Optional.empty();
     }
 
     /** False if the hosts may no longer have its letters: it is too old, or they have had a break since. */
@@ -195,7 +195,6 @@ public final class Move {
     }
 
     private void note(Position move, Stage stage) throws StorageFailure {
-        if (stage == Stage.FROZEN) tries.put(move, stage); // A write that fails may have taken effect.
         file.write(List.of(new Item(Marks.endOfMove(move), stage.ordinal(), new byte[0])));
         tries.put(move, stage);
     }

@@ -2,11 +2,13 @@ package org.hollowmere.mail.box;
 
 import java.util.Arrays;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.Position;
 
 /** A mailbox's records, behind their encryption. Whatever parses must be written in a form that reads back the same. */
@@ -21,15 +23,23 @@ public final class MailRecordTarget implements Target {
     private static byte[] rewrite(int kind, byte[] body) throws Malformed {
         var item = new Item(new Name(Section.PARCELS, Position.START), 0, body);
         return switch (kind) {
-            case 0 -> Closing.of(item).body();
+            case 0, 3 -> {
+                Section section = FactFormat.SECTIONS.get(body.length == 0 ? 0 : Math.floorMod(body[0], 5));
+                byte[] rest = Arrays.copyOfRange(body, Math.min(1, body.length), body.length);
+                Fact fact = FactFormat.of(new Item(new Name(section, Position.START), 0, rest));
+                byte[] written = FactFormat.toItem(fact, () -> Position.START).body();
+                yield new WireWriter().u8(body[0] & 0xff).bytes(written).toBytes();
+            }
             case 1 -> KeyPin.toBytes(KeyPin.parse(body));
-            case 3 -> SignedList.of(item).body();
             case 4 ->
                 CopyList.of(new Item(item.name(), CopyList.PINS, body))
                         .orElseThrow()
                         .toItem(Position.START)
                         .body();
-            default -> Parcel.of(item).toItems().getLast().body();
+            default -> {
+                var _ = Parcel.of(item).toLetter(true);
+                yield Parcel.of(item).toItem().body();
+            }
         };
     }
 }
