@@ -23,6 +23,7 @@ import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.DropSecrets;
 import org.hollowmere.mail.drop.Envelope;
+import org.hollowmere.mail.drop.Heading;
 import org.hollowmere.mail.drop.Letter;
 import org.hollowmere.mail.drop.Postage;
 import org.hollowmere.mail.facts.Position;
@@ -789,7 +790,7 @@ class DropStoriesTest {
             DropAddress drop = owner.address();
             new Sender(world, owner).sendAndWait("hello", friend.address());
             assertThat(friend.readAll()).containsExactly("hello/0");
-            assertThat(friend.read.getFirst().posting().replyTo()).isEqualTo(drop.revealText());
+            assertThat(Heading.of(friend.read.getFirst().posting().header(), drop.owner()).replyTo().map(DropAddress::revealText)).contains(drop.revealText());
             friend.ack(friend.read.getFirst());
             friend = friend.onAnotherMachine();
 

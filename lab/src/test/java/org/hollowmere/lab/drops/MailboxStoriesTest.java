@@ -22,7 +22,7 @@ import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StreamLabels;
-import org.hollowmere.mail.hosts.HostedStorage;
+import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Deadline;
@@ -131,7 +131,7 @@ class MailboxStoriesTest {
                     new byte[0],
                     new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
             try (var run = new MailStore(
-                    new HostedStorage(world.client().network(), () -> {}, keys, token, new AtomicLong(), _ -> {}))) {
+                    new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))) {
                 assertThat(run.store(List.of(first), world.now() + 3_600_000, _ -> {}))
                         .containsExactly(MailStore.Verdict.SAFE);
             }
@@ -480,9 +480,9 @@ class MailboxStoriesTest {
             first.delete(null);
             world.await("the deletion", first::isIdle);
 
-            var hosts = new HostedStorage(world.client().network(), () -> {}, keys, token, new AtomicLong(), _ -> {});
-            for (Section section : List.of(Section.PARCELS, Section.NOTES, Section.KEYS))
-                assertThat(hosts.list(section, Position.START).items()).isEmpty();
+            var hosts = new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {});
+            for (Section section : List.of(Section.PARCELS, Section.PICKS, Section.DONE))
+                assertThat(hosts.records().list(section, Position.START).items()).isEmpty();
         });
     }
 
@@ -817,10 +817,9 @@ class MailboxStoriesTest {
     private Runnable compactionPausedAfter(int rounds) throws Exception {
         SimMachine other = world.newMachine();
         SimProcess process = other.launch();
-        var hosts = new HostedStorage(world.join(process), () -> {}, keys, token, new AtomicLong(), _ -> {});
+        var hosts = new HostedMail(world.join(process), () -> {}, keys, token, _ -> {});
         World.spawn(process, () -> {
-            var _ = catchThrowable(
-                    () -> hosts.compact(world.now() - Duration.ofDays(2).toMillis()));
+            var _ = catchThrowable(() -> new MailStore(hosts).raiseFloor(world.now()));
         });
         world.sleep(0.9 * rounds - 0.45);
         other.setPaused(true);
