@@ -21,13 +21,16 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.hollowmere.mail.box.FileMail;
+import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.OneCopyStorage;
-import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
@@ -52,8 +55,13 @@ class MailStoreTest extends MailStories {
     }
 
     @Override
-    Storage open() throws Exception {
-        return disk.open(file, quota);
+    MailStorage open() throws Exception {
+        return new FileMail(disk.open(file, quota));
+    }
+
+    @Override
+    Records records() {
+        return ((FileMail) store.storage()).file();
     }
 
     @Override
@@ -82,6 +90,21 @@ class MailStoreTest extends MailStories {
     @Test
     @ExpectedToFail("With one copy, a message whose bytes are gone cannot be salvaged")
     void salvagingLeavesNoGap() throws Exception {
+        salvageTheSecondOfThree();
+
+        assertThat(texts()).containsExactly("message 0", "message 1", "message 2");
+    }
+
+    @Test
+    void theReaderIsToldOfThatGap() throws Exception {
+        salvageTheSecondOfThree();
+
+        assertThat(Mail.read(store))
+                .map(it -> Objects.requireNonNull(it.message().posting()).followsGap())
+                .containsExactly(false, true);
+    }
+
+    private void salvageTheSecondOfThree() throws Exception {
         for (int seq = 0; seq < 3; seq++) store(stored("a", seq, "message " + seq));
         store.close();
         Files.writeString(
@@ -90,8 +113,6 @@ class MailStoreTest extends MailStories {
                 StandardCharsets.ISO_8859_1);
         OneCopyStorage.salvage(file);
         reopen();
-
-        assertThat(texts()).containsExactly("message 0", "message 1", "message 2");
     }
 
     @Test
@@ -101,10 +122,9 @@ class MailStoreTest extends MailStories {
 
         assertThat(storeAt(Duration.ofDays(9).toMillis(), keyed(0, "new"))).containsExactly(SAFE);
         removeAll(Duration.ofDays(9).toMillis());
-        assertThat(store.storage().list(Section.KEYS, Position.START).items())
-                .as("the new key, and its stream's label")
-                .map(Storage.Item::version)
-                .containsExactly(0L, 5L);
+        assertThat(records().list(Section.DONE, Position.START).items())
+                .as("the new key")
+                .hasSize(1);
     }
 
     /** Each may lie on a page of its own, and a full mailbox leaves room for 384. */
@@ -122,15 +142,15 @@ class MailStoreTest extends MailStories {
     @Test
     void deletingInStepsKeepsWhatDeletingAtOnceKeeps() throws Exception {
         for (int seq = 0; seq < 200; seq++) store(stored("a", seq, "acknowledged"));
-        store(stored("a", 0, "of a later stream"), stored("b", 0, "acknowledged"), stored("b", 1, "unread"));
-        long shown = Mail.read(store).getLast().number();
-        store(stored("c", 0, "not shown"));
+        store(stored("a", 200, "later"), stored("b", 0, "acknowledged"), stored("b", 1, "unread"));
         Mail.read(store);
+        store(stored("c", 0, "not shown"));
         disk.erasures = 128;
 
-        store.remove(Map.of("a", 199L, "c", 0L, "b", 0L), shown, start);
+        Mail.ack(store, Map.of("a", 199L, "c", 0L, "b", 0L), start);
 
-        assertThat(texts()).containsExactly("of a later stream", "unread", "not shown");
+        assertThat(everythingOnDisk()).doesNotContain("acknowledged");
+        assertThat(texts()).containsExactly("later", "unread", "not shown");
     }
 
     @Test
@@ -233,20 +253,19 @@ class MailStoreTest extends MailStories {
         freezeDuringTheSecondPhase();
 
         assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
-        store.retractUnconfirmed();
+        store.storage().retractUnconfirmed();
         reopen();
         assertThat(texts()).isEmpty();
     }
 
-    /** What is left was stored in time, and has no record by which a start could know it. */
     @Test
-    void ifThatUndoIsCutShortWhatIsLeftHasNoGapAndHasItsKeys() throws Exception {
+    void ifThatUndoIsCutShortTheNextStartEndsIt() throws Exception {
         freezeDuringTheSecondPhase();
         assertThat(store(lateBatch(10))).containsOnly(LATE);
         cutTheUndoShortAndCrash();
 
         store(sentAgain(3), sentAgain(9));
-        assertThat(texts()).map(String::strip).containsExactly("late 0", "late 1", "late 2", "late 3", "again 9");
+        assertThat(texts()).map(String::strip).containsExactly("again 3", "again 9");
     }
 
     @Test
@@ -266,7 +285,7 @@ class MailStoreTest extends MailStories {
     void aFalseRecordOfAnUnconfirmedBatchDeletesNoMail() throws Exception {
         store(stored("a", 0, "one"), stored("a", 1, "two"));
         String parcel = HexFormat.of()
-                .formatHex(store.storage()
+                .formatHex(records()
                         .list(Section.PARCELS, Position.START)
                         .items()
                         .getFirst()
@@ -323,7 +342,7 @@ class MailStoreTest extends MailStories {
             Mail.read(store);
             while (waiting.size() > 50) {
                 String read = waiting.remove(random.nextInt(waiting.size()));
-                store.remove(Map.of(read, 0L), Long.MAX_VALUE, start);
+                Mail.ack(store, Map.of(read, 0L), start);
                 assertThat(everythingOnDisk().contains(read)).as(read).isFalse();
             }
         }
@@ -405,7 +424,7 @@ class MailStoreTest extends MailStories {
         byte[] bytes = Files.readAllBytes(file);
         String id = "\0"
                 + new String(
-                        store.storage()
+                        records()
                                 .list(Section.PARCELS, Position.START)
                                 .items()
                                 .get(1)
@@ -418,8 +437,7 @@ class MailStoreTest extends MailStories {
         bytes[27]++; // The count of changes, so that SQLite drops its cache.
         Files.write(file, bytes);
 
-        assertThatThrownBy(() -> store.remove(Map.of("a", 2L), Long.MAX_VALUE, start))
-                .hasMessageContaining("is damaged");
+        assertThatThrownBy(() -> Mail.ack(store, Map.of("a", 2L), start)).hasMessageContaining("is damaged");
 
         assertThat(everythingOnDisk()).contains("b0", "b2");
     }
@@ -461,11 +479,8 @@ class MailStoreTest extends MailStories {
     void aFlippedBitInAKeyLetsNoMessageInTwice() throws Exception {
         store(keyed(1, "a"), keyed(2, "b"), keyed(3, "c"));
         removeAll(0);
-        byte[] keys = store.storage()
-                .list(Section.KEYS, Position.START)
-                .items()
-                .getFirst()
-                .body();
+        byte[] keys =
+                records().list(Section.DONE, Position.START).items().getFirst().body();
         int end = Files.readString(file, ISO_8859_1).indexOf(new String(keys, ISO_8859_1)) + keys.length;
 
         forEachFlippedBitBefore(end, 3 * 38, () -> {
@@ -506,6 +521,37 @@ class MailStoreTest extends MailStories {
 
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
         assertThat(texts()).containsExactly("sent again");
+    }
+
+    @Test
+    void undoesASyncThatEndedAfterTheDeadlineAndItsKeysToo() throws Exception {
+        store(stored("a", 0, "earlier"));
+        freezeDuringTheNextWrite();
+
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        store.storage().retractUnconfirmed();
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("earlier", "sent again");
+        reopen();
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    @Test
+    void aLateMessageThatCannotBeDeletedAtOnceIsNeitherShownNorConfirmedByItsKey() throws Exception {
+        store(stored("a", 0, "earlier"));
+        storeLateAndFailToUndo();
+
+        assertThat(texts()).containsExactly("earlier");
+        setErasingFails(false);
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    private void storeLateAndFailToUndo() {
+        freezeDuringTheNextWrite();
+        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
+        setErasingFails(true);
+        assertThatThrownBy(store.storage()::retractUnconfirmed).isInstanceOf(StorageFailure.class);
     }
 
     private void assertIsDamage(Arrival next, String what) {
@@ -556,7 +602,7 @@ class MailStoreTest extends MailStories {
     private void cutTheUndoShortAndCrash() throws Exception {
         disk.erasures = 1;
         disk.commitsLeft = 6;
-        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("full");
+        assertThatThrownBy(store.storage()::retractUnconfirmed).hasMessageContaining("full");
         disk.commitsLeft = Integer.MAX_VALUE;
         reopen();
     }
@@ -575,7 +621,7 @@ class MailStoreTest extends MailStories {
         acknowledgeWhatWasSentAgain(readsFirst);
         if (!readsFirst) {
             assertThat(texts()).containsExactly("before", "next");
-            store.remove(Map.of(), 0, start);
+            Mail.ack(store, Map.of(), start);
         }
 
         assertThat(everythingOnDisk()).doesNotContain("Quillfeather");
@@ -584,7 +630,6 @@ class MailStoreTest extends MailStories {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/acked-text-stays-in-the-file.md")
     void norInOneThatNoReaderHasReached() throws Exception {
         acknowledgeWhatWasSentAgain(false);
 
@@ -596,7 +641,7 @@ class MailStoreTest extends MailStories {
         reopen();
         store(stored("b", 0, "before"), Mail.withKey(stored("b", 1, "Quillfeather"), "key"), stored("b", 2, "next"));
         if (readsFirst) assertThat(texts()).hasSize(3);
-        store.remove(Map.of("a", 0L), 0, start);
+        Mail.ack(store, Map.of("a", 0L), start);
     }
 
     /** Goes on with a copy of the files as they are in the middle of that. */

@@ -76,7 +76,7 @@ class OldMailTest {
             boolean storedLabelsAsText =
                     List.of("cc99feb", "15ca741", "557cbaf4").contains(release);
             assertThat(shown.getLast().label()).isEqualTo(storedLabelsAsText ? "7" : 7L);
-            assertThat(store.readersLabels(9)).containsExactlyInAnyOrder("question", "7");
+            assertThat(Mail.readersLabels(store)).containsExactlyInAnyOrder("question", "7");
         }
         try (var left = Files.list(file.resolveSibling(""))) {
             assertThat(left.map(it -> it.getFileName().toString()))

@@ -65,7 +65,7 @@ class RollbackTest {
     @Test
     void aForgottenAcknowledgementIsNoticed() throws Exception {
         try (MailStore store = Mail.open(file)) {
-            store.remove(Map.of("a", 0L), 0, 0);
+            Mail.ack(store, Map.of("a", 0L), 0);
         }
         shell("cp -a old/. mail/");
         assertThat(store(1).restored()).isTrue();

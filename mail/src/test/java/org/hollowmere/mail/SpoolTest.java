@@ -57,7 +57,7 @@ class SpoolTest {
 
             assertThat(Mail.texts(store)).containsExactly("old", "meanwhile", "afterwards");
             assertThat(file.resolveSibling("")).isDirectoryNotContaining("glob:**incoming*");
-            store.remove(Map.of("b", 1L), Long.MAX_VALUE, 0);
+            Mail.ack(store, Map.of("b", 1L), 0);
             assertThat(Mail.everythingIn(directory.root())).doesNotContain("meanwhile");
         }
         assertThat(textsAfterARestart()).containsExactly("old", "afterwards");

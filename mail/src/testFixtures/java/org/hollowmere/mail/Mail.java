@@ -10,7 +10,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
@@ -22,6 +27,7 @@ import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
@@ -32,6 +38,9 @@ import org.hollowmere.node.store.DataDirectory;
 /** Makes messages, and stores and reads them without a router. */
 final class Mail {
     static final int QUOTA = 1 << 20;
+
+    /** The last reader of each store. */
+    private static final Map<MailStore, MailStore.Pass> READERS = Collections.synchronizedMap(new WeakHashMap<>());
 
     private Mail() {}
 
@@ -67,11 +76,42 @@ final class Mail {
 
     /** All that a new reader is shown. */
     static List<Shown> read(MailStore store) throws StorageFailure {
+        return read(connect(store));
+    }
+
+    static List<Shown> read(MailStore.Pass pass) throws StorageFailure {
         var all = new ArrayList<Shown>();
-        MailStore.Pass pass = store.newPass();
-        for (List<Shown> some = pass.read(); !some.isEmpty(); some = pass.read()) all.addAll(some);
-        all.forEach(shown -> pass.onShown(shown.message()));
+        long now = System.currentTimeMillis();
+        for (List<Shown> some = pass.read(now); !some.isEmpty(); some = pass.read(now)) all.addAll(some);
+        all.forEach(pass::onShown);
         return all;
+    }
+
+    /** A reader that has opened no stream takes the place of the last. */
+    static MailStore.Pass connect(MailStore store) throws StorageFailure {
+        MailStore.Pass pass = store.newPass(Long.MAX_VALUE);
+        MailStore.Pass last = READERS.put(store, pass);
+        if (last != null) last.close();
+        return pass;
+    }
+
+    /** On the last reader's connection, or a new one. It returns once their room is free. */
+    static Map<String, Acks.Result> ack(MailStore store, Map<String, Long> acks, long time) throws StorageFailure {
+        MailStore.Pass pass = READERS.containsKey(store) ? Objects.requireNonNull(READERS.get(store)) : connect(store);
+        List<MailStore.Ack> all = acks.entrySet().stream()
+                .map(it -> new MailStore.Ack(pass, it.getKey(), it.getValue()))
+                .toList();
+        var results = new HashMap<String, Acks.Result>();
+        for (MailStore.AckResult it : store.acknowledge(all, time)) {
+            if (it.failure() != null) throw it.failure();
+            results.put(all.get(results.size()).label(), it.result());
+        }
+        store.sweep(true);
+        return results;
+    }
+
+    static List<String> readersLabels(MailStore store) throws StorageFailure {
+        return connect(store).readersLabels(9, true);
     }
 
     static List<String> texts(MailStore store) throws StorageFailure {
@@ -91,7 +131,8 @@ final class Mail {
 
     /** On a stream of the reader that connected at that time. */
     static Arrival forReader(long cameAt, Arrival arrival) {
-        return new Arrival(arrival.stored(), arrival.key(), arrival.deadline(), cameAt, arrival.lastParcel());
+        return new Arrival(
+                arrival.stored(), arrival.key(), arrival.deadline(), new MailStore.Inflow(cameAt, new byte[0]));
     }
 
     /** It passes when the clock says a minute. */

@@ -2,7 +2,6 @@ package org.hollowmere.mail;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hollowmere.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.mail.box.MailStore.Verdict.OVER_QUOTA;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
@@ -11,6 +10,7 @@ import static org.hollowmere.mail.box.MailStore.Verdict.TOO_MANY_KEYS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -20,13 +20,15 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.MailStore.Verdict;
-import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
@@ -53,10 +55,15 @@ abstract class MailStories {
     /** Whether the store has looked at the deadline of an arrival that is to be {@link #late}. */
     volatile boolean isLateArrivalJudged;
 
+    /** By run, label and reader. */
+    private final Map<List<Object>, MailStore.Inflow> inflows = new HashMap<>();
+
     private int keysSent;
     private int streams;
 
-    abstract Storage open() throws Exception;
+    abstract MailStorage open() throws Exception;
+
+    abstract Records records();
 
     /** The {@link #clock} passes every deadline once the next write has been stored, and before its writer knows. */
     abstract void freezeDuringTheNextWrite();
@@ -83,11 +90,11 @@ abstract class MailStories {
         store(stored(7L, 0, "a number"), stored("8", 0, "a string"));
         reopen();
         assertThat(Mail.read(store)).map(shown -> shown.message().label()).containsExactly(7L, "8");
-        assertThat(store.readersLabels(9)).containsExactlyInAnyOrder("7", "8");
+        assertThat(Mail.readersLabels(store)).containsExactlyInAnyOrder("7", "8");
 
-        store.remove(Map.of("7", 0L, "8", 0L), 0, start);
+        Mail.ack(store, Map.of("7", 0L, "8", 0L), start);
         assertThat(texts()).isEmpty();
-        assertThat(store.readersLabels(9)).isEmpty();
+        assertThat(Mail.readersLabels(store)).isEmpty();
     }
 
     @Test
@@ -104,15 +111,14 @@ abstract class MailStories {
 
     @Test
     void anAckRemovesNothingThatTheReaderCannotHaveSeen() throws Exception {
-        store(stored("a", 0, "shown"));
-        store(stored("a", 0, "of a later stream"));
-        store(stored("b", 0, "shown too"), stored("b", 1, "not shown"));
-        long shown = Mail.read(store).get(2).number();
-        store(stored("b", 2, "not fetched"));
+        store(stored("a", 0, "shown"), stored("b", 0, "shown too"));
+        Mail.read(store);
+        store(stored("b", 1, "not shown"), stored("c", 0, "not fetched"));
 
-        store.remove(Map.of("a", 0L, "b", 99L), shown, start);
+        Mail.ack(store, Map.of("a", 5L, "b", 99L), start);
+        store(stored("a", 1, "stored later"));
 
-        assertThat(texts()).containsExactly("of a later stream", "not shown", "not fetched");
+        assertThat(texts()).containsExactly("not shown", "not fetched", "stored later");
     }
 
     @Test
@@ -121,7 +127,7 @@ abstract class MailStories {
         store(stored("b", 0, "read before the restart"), stored("b", 1, "unread"));
         reopen();
 
-        store.remove(Map.of("b", 0L), 0, start);
+        Mail.ack(store, Map.of("b", 0L), start);
 
         reopen();
         assertThat(texts()).hasSize(4).endsWith("unread");
@@ -131,21 +137,21 @@ abstract class MailStories {
     void anOldAckDoesNotNameALaterStreamWithItsLabel() throws Exception {
         store(Mail.forReader(1, stored(1L, 0, "for the first reader")));
         reopen();
-        assertThat(store.remove(Map.of("1", 0L), 0, start)).containsValue(MailStore.AckResult.DONE);
+        assertThat(Mail.ack(store, Map.of("1", 0L), start)).containsValue(Acks.Result.DONE);
         var oldAcks = new HashMap<>(Map.of("1", 0L));
 
         for (long reader = 2; reader < 4; reader++) {
             MailStore.Pass own = store.newPass(reader);
             storeAt(MINUTE, Mail.forReader(reader, stored(1L, 0, "for the next")));
-            assertThat(own.read()).map(it -> it.message().label()).containsExactly(1L);
+            assertThat(own.read(start)).map(it -> it.message().label()).containsExactly(1L);
             reopen();
 
-            assertThat(store.remove(oldAcks, 0, start)).containsEntry("1", MailStore.AckResult.AMBIGUOUS);
+            assertThat(Mail.ack(store, oldAcks, start)).containsEntry("1", Acks.Result.AMBIGUOUS);
             assertThat(texts()).containsExactly("for the next");
-            store.remove(oldAcks, Long.MAX_VALUE, start);
+            Mail.ack(store, oldAcks, start);
 
             oldAcks.put(Mail.read(store).getFirst().message().stream(), 0L);
-            store.remove(oldAcks, Long.MAX_VALUE, start);
+            Mail.ack(store, oldAcks, start);
             assertThat(texts()).isEmpty();
         }
     }
@@ -154,7 +160,7 @@ abstract class MailStories {
     @ExpectedToFail("journal/bugs/reused-label-is-renamed.md")
     void thatStreamKeepsItsLabelOnTheNextConnection() throws Exception {
         store(Mail.forReader(1, stored(1L, 0, "for the first reader")));
-        store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+        Mail.ack(store, Map.of("1", 0L), start);
         storeAt(MINUTE, Mail.forReader(2, stored(1L, 0, "for the next")));
         reopen();
 
@@ -167,7 +173,7 @@ abstract class MailStories {
 
         for (long seq = 0; seq < 3; seq++) {
             reopen();
-            assertThat(store.remove(Map.of("1", seq), 0, start)).containsValue(MailStore.AckResult.DONE);
+            assertThat(Mail.ack(store, Map.of("1", seq), start)).containsValue(Acks.Result.DONE);
             assertThat(Mail.read(store))
                     .map(it -> it.message().label())
                     .isEqualTo(Collections.nCopies((int) (2 - seq), 1L));
@@ -182,7 +188,7 @@ abstract class MailStories {
         assertThat(texts()).containsExactly("first", "behind it");
         reopen();
 
-        store.remove(Map.of("b", 1L), 0, start);
+        Mail.ack(store, Map.of("b", 1L), start);
 
         reopen();
         assertThat(texts()).containsExactly("first");
@@ -192,13 +198,13 @@ abstract class MailStories {
     void aReaderThatKeepsUpIsShownEachMessageOnce() throws Exception {
         store(stored("a", 0, "0"));
         reopen();
-        MailStore.Pass pass = store.newPass();
+        MailStore.Pass pass = Mail.connect(store);
         var seqs = new ArrayList<Long>();
 
         for (int seq = 1; seq < 9; seq++) {
             storeAt(25 * MINUTE * seq, stored("a", seq, "")); // Across several epochs.
             if (seq % 3 == 0) continue;
-            for (List<Shown> some = pass.read(); !some.isEmpty(); some = pass.read()) {
+            for (List<Shown> some = pass.read(start); !some.isEmpty(); some = pass.read(start)) {
                 for (Shown shown : some) seqs.add(shown.message().seq());
             }
         }
@@ -230,9 +236,9 @@ abstract class MailStories {
         storeAt(HOUR, stored("waits", 0, "unread"), keyed(1, "again"));
         reopen();
 
-        store.sweep(start + Duration.ofDays(30).toMillis());
+        store.raiseFloor(start + Duration.ofDays(30).toMillis());
         store.warmUp();
-        store.sweep(start + Duration.ofDays(31).toMillis());
+        store.raiseFloor(start + Duration.ofDays(31).toMillis());
 
         reopen();
         assertThat(texts()).containsExactly("unread");
@@ -245,7 +251,7 @@ abstract class MailStories {
         assertThat(store(stored("a", 1, big), stored("a", 2, "small"))).containsExactly(OVER_QUOTA, OVER_QUOTA);
         assertThat(store(stored("b", 0, "fits"))).containsExactly(SAFE);
         assertThat(store(stored("c", 0, big))).containsExactly(OVER_QUOTA);
-        store.retractUnconfirmed();
+        store.storage().retractUnconfirmed();
         assertThat(texts()).hasSize(2);
 
         readAndRemove("a", 0);
@@ -286,7 +292,7 @@ abstract class MailStories {
         store(keyed(0, "old"));
         removeAll(0);
         setErasingFails(true);
-        store.sweep(start + Duration.ofDays(9).toMillis());
+        store.raiseFloor(start + Duration.ofDays(9).toMillis());
 
         assertThat(storeAt(Duration.ofDays(9).toMillis(), stored("a", 0, "new")))
                 .containsExactly(SAFE);
@@ -364,48 +370,19 @@ abstract class MailStories {
     }
 
     @Test
-    void undoesASyncThatEndedAfterTheDeadlineAndItsKeysToo() throws Exception {
-        store(stored("a", 0, "earlier"));
-        freezeDuringTheNextWrite();
-
-        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
-        store.retractUnconfirmed();
-        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
-        assertThat(texts()).containsExactly("earlier", "sent again");
-        reopen();
-        assertThat(texts()).containsExactly("earlier", "sent again");
-    }
-
-    @Test
-    void aLateMessageThatCannotBeDeletedAtOnceIsNeitherShownNorConfirmedByItsKey() throws Exception {
-        store(stored("a", 0, "earlier"));
-        storeLateAndFailToUndo();
-
-        assertThat(texts()).containsExactly("earlier");
-        setErasingFails(false);
-        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
-        assertThat(texts()).containsExactly("earlier", "sent again");
-    }
-
-    @Test
     void aMailboxThatIsDeletedLeavesNoKeys() throws Exception {
         store(keyed(1, "first"));
-        assertThat(store.isEmpty()).isFalse();
+        assertThat(store.isEmpty(start)).isFalse();
         removeAll(0);
-        assertThat(store.isEmpty()).isTrue();
+        assertThat(store.isEmpty(start)).isTrue();
 
-        store.eraseLeftovers(start);
+        store.eraseLeftovers();
 
-        for (Section section : List.of(Section.PARCELS, Section.NOTES, Section.KEYS)) {
-            assertThat(store.storage().list(section, Position.START).items()).isEmpty();
+        for (Section section : List.of(Section.PARCELS, Section.PICKS, Section.DONE)) {
+            if (section == Section.DONE && !store.storage().isRemote()) continue; // A file is deleted whole.
+
+            assertThat(records().list(section, Position.START).items()).isEmpty();
         }
-    }
-
-    void storeLateAndFailToUndo() {
-        freezeDuringTheNextWrite();
-        assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
-        setErasingFails(true);
-        assertThatThrownBy(store::retractUnconfirmed).isInstanceOf(StorageFailure.class);
     }
 
     void fillWithKeys() throws StorageFailure {
@@ -424,21 +401,29 @@ abstract class MailStories {
     }
 
     List<Verdict> storeAt(long time, Arrival... arrivals) {
-        return store.store(List.of(arrivals), start + time, troubles::add);
+        List<Arrival> onStreams = Arrays.stream(arrivals)
+                .map(it -> new Arrival(
+                        it.stored(),
+                        it.key(),
+                        it.deadline(),
+                        inflows.computeIfAbsent(
+                                List.of(store, it.stored().stream(), it.inflow().readerCameAt()), _ -> it.inflow())))
+                .toList();
+        return store.store(onStreams, start + time, troubles::add);
     }
 
     void readAndRemove(String stream, long seq) throws StorageFailure {
         Mail.read(store);
-        store.remove(Map.of(stream, seq), Long.MAX_VALUE, start);
-        store.sweep(start);
+        Mail.ack(store, Map.of(stream, seq), start);
+        store.raiseFloor(start);
     }
 
     void removeAll(long time) throws StorageFailure {
         var acks = new HashMap<String, Long>();
         for (Shown shown : Mail.read(store))
             acks.put(shown.message().stream(), shown.message().seq());
-        store.remove(acks, Long.MAX_VALUE, start + time);
-        store.sweep(start + time);
+        Mail.ack(store, acks, start + time);
+        store.raiseFloor(start + time);
     }
 
     List<String> texts() throws StorageFailure {

@@ -95,7 +95,9 @@ public final class FileMail implements MailStorage {
             List<Parcel> parcels, List<Fact.Label> labels, Map<Position, Deadline> deadlines, long networkTime)
             throws StorageFailure {
         if (firstOwn.equals(Position.START)) firstOwn = parcels.getFirst().position();
-        file.append(parcels.stream().map(Parcel::toItem).toList(), items(labels), deadlines.values(), networkTime);
+        var beside = new ArrayList<>(items(labels));
+        for (Fact.Label label : labels) beside.add(textOf(label));
+        file.append(parcels.stream().map(Parcel::toItem).toList(), beside, deadlines.values(), networkTime);
         lastOwn = parcels.getLast().position();
         return Map.of();
     }
@@ -159,7 +161,13 @@ public final class FileMail implements MailStorage {
 
     @Override
     public void erase(List<Position> letters) throws StorageFailure {
-        file.erase(letters.stream().map(it -> new Name(Section.PARCELS, it)).toList());
+        var names = new ArrayList<Name>();
+        for (Position letter : letters) {
+            var text = new Name(Section.LABELS, letter);
+            if (file.get(text).isPresent()) names.add(text);
+            names.add(new Name(Section.PARCELS, letter));
+        }
+        file.erase(names);
     }
 
     @Override
@@ -210,6 +218,14 @@ public final class FileMail implements MailStorage {
         file.close();
     }
 
+    /** A file is not sealed, so it has a label's text only in this record, which goes with its parcel. */
+    public static Item textOf(Fact.Label label) {
+        return new Item(
+                new Name(Section.LABELS, label.letter()),
+                0,
+                FactFormat.toItem(label, label::letter).body());
+    }
+
     private static long neededUntil(Item item) throws StorageFailure {
         return switch (factOf(item)) {
             case Fact.Done done -> done.keys().stream().mapToLong(Key::until).reduce(0, Math::max);
@@ -221,6 +237,7 @@ public final class FileMail implements MailStorage {
     /** They are dated as the newest parcel, so no floor passes them before all that they tell of. */
     private List<Item> items(List<? extends Fact> some) {
         return some.stream()
+                .map(it -> it instanceof Fact.Label label ? label.withoutText() : it)
                 .map(it -> FactFormat.toItem(
                         it, () -> new Position(file.newestEpoch(), factsWriter, facts.incrementAndGet())))
                 .toList();

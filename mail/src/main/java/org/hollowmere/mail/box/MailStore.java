@@ -328,7 +328,9 @@ public final class MailStore implements AutoCloseable {
         if (Math.abs(networkTime - flooredAt) <= FLOOR_EVERY_MILLIS || !(storage.isRemote() || isIndexed)) return;
         flooredAt = networkTime;
         inTurn(sweeps, () -> {
-            sweeper.raiseFloor(Math.min(networkTime, Platform.current().wallClock()));
+            // Hosts take no mail below the floor, so two clocks must agree on it.
+            long wallClock = Platform.current().wallClock();
+            sweeper.raiseFloor(storage.isRemote() ? Math.min(networkTime, wallClock) : networkTime);
             return true;
         });
     }

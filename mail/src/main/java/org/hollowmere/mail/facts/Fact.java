@@ -38,7 +38,12 @@ public sealed interface Fact {
      * @param after the acks {@linkplain Ack.Entry#label under this label} that had been made before
      */
     record Label(Position letter, String label, long stream, long last, long at, List<MessageName> after)
-            implements Fact {}
+            implements Fact {
+        /** The same, with a hash in place of its label. */
+        public Label withoutText() {
+            return new Label(letter, LabelUses.numbered(label), stream, last, at, after);
+        }
+    }
 
     /** What applications have acknowledged, as they sent it. */
     record Ack(List<Entry> entries) implements Fact {

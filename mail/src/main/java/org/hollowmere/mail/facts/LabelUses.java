@@ -19,7 +19,7 @@ final class LabelUses {
     /** An application that uses labels again repeats no ack after seven days. */
     private static final long LIFE_MILLIS = Duration.ofDays(8).toMillis();
 
-    /** An upgrade knows some labels only by their numbers, and writes them so. */
+    /** What a label begins with that is known only by its number. */
     private static final String NUMBERED = "\0";
 
     private record Use(long label, long stream, long at, Position letter, boolean isWritten) {}
@@ -48,6 +48,10 @@ final class LabelUses {
                 ? HexFormat.fromHexDigitsToLong(label.substring(1))
                 : Bytes.i64(Suite.hash("mail name", label.getBytes(StandardCharsets.UTF_8)), 0);
         return number == 0 ? 1 : number;
+    }
+
+    static String numbered(String label) {
+        return NUMBERED + HexFormat.of().toHexDigits(numberOf(label));
     }
 
     static long periodOf(long time) {

@@ -24,7 +24,7 @@ public final class Sweeper {
     /** Of the letters and keys in one round. */
     private static final int ROUND = 1024;
 
-    /** Far longer than an epoch of any writer, and than clocks differ. */
+    /** Far longer than an epoch of any writer, and than clocks differ. A file has no other writer. */
     private static final long FLOOR_AGE_SECONDS = Duration.ofDays(2).toSeconds();
 
     /** Hosts keep facts for so long behind the floor. */
@@ -66,7 +66,7 @@ public final class Sweeper {
         OptionalLong oldest =
                 awaitsThirdHost() ? OptionalLong.empty() : ledger.store().oldestLetter();
         if (oldest.isEmpty()) return;
-        long floor = Math.min(oldest.getAsLong(), now / 1000 - FLOOR_AGE_SECONDS);
+        long floor = Math.min(oldest.getAsLong(), now / 1000 - (ledger.isOneCopy() ? 0 : FLOOR_AGE_SECONDS));
         if (floor <= ledger.think(Facts::floor)) return;
         ledger.store().raiseFloor(floor);
         ledger.onWritten(List.of(new Fact.Floor(floor)));
