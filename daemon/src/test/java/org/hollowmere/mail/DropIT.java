@@ -85,6 +85,7 @@ class DropIT {
                 assertThat(List.of(Probe.verify(message.data()), message.seq())).containsOnly((long) i);
                 assertThat(message.from()).isEqualTo(ada);
                 assertThat(owner.replyTo(message)).isEqualTo(adasDrop);
+                assertThat(owner.answers(message)).isNull();
                 stream = message.stream();
             }
             Client.await(owner.ack(stream, 19));
@@ -108,12 +109,57 @@ class DropIT {
             sender.openMailbox("ada");
             Event.Message answer = Events.next(sender, Event.Message.class);
             assertThat(answer.from()).isEqualTo(bob);
+            assertThat(sender.answers(answer)).isEqualTo("s");
             assertThat(Probe.verify(answer.data())).isEqualTo(100);
 
             Run.await("the reader to have gone", () -> refusalOf(owner, "delete_mailbox", "name", "bob") == null);
             Client.await(sender.answer(answer.stream(), new byte[1]));
             assertThat(Events.next(sender, Event.Failed.class))
                     .isEqualTo(new Event.Failed(answer.stream(), 0, "not_delivered", "not_found"));
+        }
+    }
+
+    @Test
+    void aQuestionToAMailboxsAddressIsAnsweredAtItsSendersDropAndOneToItsDropAtAnAddress() throws Exception {
+        String token = Files.readString(NETWORK.mailHosts().token());
+        String desk;
+        String desksDrop;
+        try (Client owner = NETWORK.connect(3)) {
+            desk = owner.openMailbox("desk", token);
+            desksDrop = owner.drop();
+        }
+        String askersDrop;
+        try (Client asker = NETWORK.connect(4)) {
+            asker.openMailbox("asker", token);
+            askersDrop = asker.drop();
+            for (int i = 0; i < 2; i++) {
+                var _ = asker.send("frage \u00fc", desk, Probe.make(i, i == 0 ? 1 << 20 : 50));
+                Events.next(asker, Event.Delivered.class);
+            }
+        }
+        NETWORK.restart(3);
+
+        try (Client owner = NETWORK.connect(3);
+                Client asker = NETWORK.connect(4);
+                Client passerBy = NETWORK.connect(9)) {
+            owner.openMailbox("desk");
+            Events.next(owner, Event.Message.class);
+            Event.Message question = Events.next(owner, Event.Message.class);
+            assertThat(owner.replyTo(question)).isEqualTo(askersDrop);
+            Client.await(owner.answer(question.stream(), new byte[1]));
+            Events.next(owner, Event.Delivered.class);
+            asker.openMailbox("asker");
+            assertThat(asker.answers(Events.next(asker, Event.Message.class))).isEqualTo("frage \u00fc");
+
+            Client.await(passerBy.request("open", "publish", true));
+            Client.await(passerBy.request("send", "stream", 7, "to", desksDrop, "data", ""));
+            Events.next(passerBy, Event.Delivered.class);
+            Client.await(owner.answer(Events.next(owner, Event.Message.class).stream(), new byte[1]));
+            Event.Message answer = Events.next(passerBy, Event.Message.class);
+            assertThat(passerBy.answers(answer)).isEqualTo("7");
+
+            Client.await(passerBy.answer(answer.stream(), new byte[1]));
+            assertThat(owner.answers(Events.next(owner, Event.Message.class))).startsWith("in-");
         }
     }
 

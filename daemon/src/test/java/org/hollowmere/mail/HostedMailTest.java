@@ -1,5 +1,20 @@
 package org.hollowmere.mail;
 
+import org.hollowmere.mail.facts.Acks;
+import org.hollowmere.mail.box.Background;
+import java.util.Collections;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.FileMail;
+import org.hollowmere.mail.hosts.HostedMail;
+import org.hollowmere.mail.facts.Key;
+import org.hollowmere.mail.facts.LetterFeed;
+import org.hollowmere.mail.box.MailStorage;
+import org.hollowmere.mail.hosts.Move;
+import org.hollowmere.mail.box.Records;
+
+import java.util.concurrent.Callable;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,14 +59,12 @@ import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.mail.box.Import;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
-import org.hollowmere.mail.box.Move;
 import org.hollowmere.mail.box.Stamp;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
-import org.hollowmere.mail.hosts.HostedStorage;
 import org.hollowmere.mail.hosts.MailFormat;
 import org.hollowmere.mail.hosts.MailPolicy;
 import org.hollowmere.mail.hosts.Revocation;
@@ -91,9 +104,6 @@ class HostedMailTest extends MailStories {
     private final Seed keys = Seed.generate(new SecureRandom());
     private final FakeTransports network = new FakeTransports();
     private final List<Token> newerTokens = new CopyOnWriteArrayList<>();
-    /** Less than some stories store. */
-    private final AtomicLong cacheRoom = new AtomicLong(QUOTA / 2);
-
     private volatile long hostQuota = 1L << 40;
     private FakeGroup group;
     private View firstHosts;
@@ -131,8 +141,13 @@ class HostedMailTest extends MailStories {
     }
 
     @Override
-    Storage open() {
+    HostedMail open() {
         return open(keys, Token.issue(group.root, firstHosts, "tenant", quota));
+    }
+
+    @Override
+    Records records() {
+        return hosted().records();
     }
 
     @Override
@@ -147,7 +162,7 @@ class HostedMailTest extends MailStories {
     @Override
     void setErasingFails(boolean fails) {
         network.tap = (from, _, request) -> {
-            if (fails && from.equals(caller) && writes(request, it -> it.isTombstone() || isVoid(it)))
+            if (fails && from.equals(caller) && writes(request, it -> it.isTombstone() || it.floor().isPresent()))
                 throw new IOException("cut");
         };
     }
@@ -191,25 +206,8 @@ class HostedMailTest extends MailStories {
         group.start(0);
         group.start(1);
         group.awaitServing(0, 1, 2);
-        store.retractUnconfirmed();
         reopen();
         assertThat(texts()).containsExactly("confirmed");
-    }
-
-    @Test
-    void aSecondListingFetchesNothingAndTheMemoryIsGivenBack() throws Exception {
-        store(stored(INCOMING, 0, "of an earlier run"));
-        reopen();
-        assertThat(texts()).hasSize(1);
-        store(stored(INCOMING, 1, "read"), stored("b", 0, "unread"));
-        readAndRemove(INCOMING, 1);
-        network.tap = (from, _, _) -> {
-            if (from.equals(caller)) throw new IOException("cut");
-        };
-
-        assertThat(texts()).containsExactly("unread");
-        store.close();
-        assertThat(cacheRoom).hasValue(QUOTA / 2);
     }
 
     @Test
@@ -224,7 +222,7 @@ class HostedMailTest extends MailStories {
             if (random.nextInt(4) > 0) continue;
             assertThat(texts().equals(unread)).as("at " + seq).isTrue();
             unread.subList(0, random.nextInt(Math.min(4, unread.size()))).clear();
-            if (seq >= unread.size()) store.remove(Map.of("a", (long) seq - unread.size()), Long.MAX_VALUE, start);
+            if (seq >= unread.size()) Mail.ack(store, Map.of("a", (long) seq - unread.size()), start);
         }
     }
 
@@ -256,7 +254,7 @@ class HostedMailTest extends MailStories {
         reopen();
         store(keyed(1, "sent again"));
         assertThat(texts()).hasSize(1);
-        store.remove(Map.of(), 0, start);
+        store.sweep(true);
 
         group.kill(0);
         cutOff(-1);
@@ -266,48 +264,20 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    void aFailedMessageThatAReaderHasNotFoundDoesNotAppearLater() throws Exception {
+    void aFailedMessageThatOneHostHadInTimeComesWhenThatIsBackAndIsAcknowledgedForGood() throws Exception {
         leaveOnACutOffHost(keyed(1, "failed"));
         assertThat(texts()).isEmpty();
 
         healAndReopen();
+        assertThat(texts()).containsExactly("failed");
+        removeAll(0);
 
+        reopen();
         assertThat(texts()).isEmpty();
     }
 
     @Test
-    void norAtARouterThatHadReadTheNotesBefore() throws Exception {
-        leaveOnACutOffHost(stored(INCOMING, 0, "failed"));
-        try (var twin = new MailStore(open())) {
-            twin.remove(Map.of(), 0, start);
-            assertThat(texts()).isEmpty();
-            healAndReopen();
-            network.daysAhead = 1;
-
-            assertThat(Mail.texts(twin)).isEmpty();
-        }
-    }
-
-    @Test
-    @ExpectedToFail("Hosts that can write nothing cannot record that a parcel was absent")
-    void norIfTheHostsHadNoRoomForTheClosing() throws Exception {
-        leaveOnACutOffHost(stored(INCOMING, 0, "failed"));
-        Storage hosted = store.storage();
-        var full = (Storage) Proxy.newProxyInstance(
-                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
-                    if (!method.getName().equals("writeClosing")) return method.invoke(hosted, arguments);
-                    throw new StorageFailure(StorageFailure.Kind.DISK_FULL, "The hosts are full.", "Wait.");
-                });
-        try (var run = new MailStore(full)) {
-            Mail.read(run);
-        }
-        healAndReopen();
-
-        assertThat(texts()).isEmpty();
-    }
-
-    @Test
-    void norDoesItTakeThePlaceOfItsResend() throws Exception {
+    void itDoesNotTakeThePlaceOfItsResend() throws Exception {
         leaveOnACutOffHost(keyed(1, "failed"));
         assertThat(storeAt(MINUTE, keyed(1, "sent again"))).containsExactly(SAFE);
         assertThat(texts()).containsExactly("sent again");
@@ -332,33 +302,17 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    void aFailedMessageThatFallsDueWhileAReaderWaitsDoesNotAppearLater() throws Exception {
-        leaveOnACutOffHost(stored("a", 0, "failed"), HOUR);
-        assertThat(texts()).isEmpty();
-        assertThat(store.hasOpenLogs()).isTrue();
-        network.daysAhead = 1;
-        store.closeOtherLogs();
-        assertThat(store.hasOpenLogs()).isFalse();
-
-        healAndReopen();
-
-        assertThat(texts()).isEmpty();
-        assertThat(store.storage().list(Storage.Section.PARCELS, Position.START).items())
-                .isEmpty();
-    }
-
-    @Test
-    void mailThatAnUnnoticedRouterConfirmsBeforeItIsDueIsShownAndOutlastsTheClosing() throws Exception {
+    void mailThatAnUnnoticedRouterConfirmsBeforeItIsDueIsShown() throws Exception {
         for (int seq = 0; seq < 4; seq++) store(stored("a", seq, "x".repeat(20_000)));
         try (var next = new MailStore(open())) {
-            MailStore.Pass pass = next.newPass();
-            while (!pass.read().isEmpty()) {}
+            MailStore.Pass pass = next.newPass(0);
+            while (!pass.read(start).isEmpty()) {}
             assertThat(storeAt(MINUTE, stored(INCOMING, 0, "confirmed"))).containsExactly(SAFE);
             network.daysAhead = 1;
 
-            next.closeOtherLogs();
+            pass.reading().poll();
 
-            assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly(INCOMING);
+            assertThat(pass.read(start)).map(shown -> shown.message().stream()).containsExactly(INCOMING);
         }
         reopen();
         assertThat(texts()).hasSize(5).endsWith("confirmed");
@@ -377,20 +331,6 @@ class HostedMailTest extends MailStories {
 
             assertThat(reader.shown.take().stream()).isEqualTo("a");
         }
-    }
-
-    @Test
-    void aClockThatWasAheadMakesNoConfirmedMailVoid() throws Exception {
-        var hosts = (HostedStorage) store.storage();
-        assertThatThrownBy(() -> hosts.writeClosing(network.now() + HOUR, new byte[9]))
-                .isInstanceOf(StorageFailure.class);
-        network.daysAhead = 1;
-        assertThat(texts()).isEmpty();
-        network.daysAhead = 0;
-        reopen();
-
-        assertThat(storeAt(MINUTE, stored("a", 0, "the closing would exclude it")))
-                .containsExactly(LATE);
     }
 
     @Test
@@ -442,9 +382,6 @@ class HostedMailTest extends MailStories {
         awaitSameRecords();
 
         assertThat(store(stored(StreamLabels.next(), 0, big))).containsExactly(DISK_FULL);
-        assertThat(store.hasUnconfirmed())
-                .as("a refusal leaves nothing to erase")
-                .isFalse();
         readAndRemove("a", 0);
         assertThat(store(stored("b", 0, big))).containsExactly(SAFE);
     }
@@ -475,19 +412,18 @@ class HostedMailTest extends MailStories {
 
     @Test
     void twoRoutersWithTheSameKeysLoseNothingOfEachOthers() throws Exception {
-        MailStore.Pass pass = store.newPass();
+        MailStore.Pass pass = store.newPass(0);
         store(stored("a", 0, "here"));
-        assertThat(pass.read()).hasSize(1);
+        assertThat(pass.read(start)).hasSize(1);
         try (var twin = new MailStore(open())) {
             assertThat(twin.store(List.of(stored(INCOMING, 0, "there")), start - MINUTE / 2, _ -> {}))
                     .containsExactly(SAFE);
         }
 
-        store.storage().forgetWhatIsKnown();
-        pass.lookAgain();
+        pass.reading().poll();
 
-        assertThat(pass.read()).map(shown -> shown.message().stream()).containsExactly(INCOMING);
-        assertThat(pass.read()).isEmpty();
+        assertThat(pass.read(start)).map(shown -> shown.message().stream()).containsExactly(INCOMING);
+        assertThat(pass.read(start)).isEmpty();
     }
 
     @Test
@@ -504,20 +440,13 @@ class HostedMailTest extends MailStories {
         isWriting.join();
         for (int other = 2; other < 6; other++) storeAt(HOUR, stored(StreamLabels.of(other), 0, "x".repeat(7000)));
         try (var twin = new MailStore(open())) {
-            MailStore.Pass pass = twin.newPass();
-            var shown = new ArrayList<>(pass.read());
+            MailStore.Pass pass = twin.newPass(0);
+            var shown = new ArrayList<>(pass.read(start));
             released.complete(true);
             assertThat(verdicts.join()).containsExactly(SAFE);
-            storeAt(
-                    HOUR,
-                    new Arrival(
-                            stored(INCOMING, 1, "caption").stored(),
-                            file.key(),
-                            file.deadline(),
-                            0,
-                            file.lastParcel()));
-
-            while (shown.addAll(pass.read())) {}
+            storeAt(HOUR, stored(INCOMING, 1, "caption"));
+            pass.reading().poll();
+            while (shown.addAll(pass.read(start))) {}
 
             assertThat(shown)
                     .map(MailStore.Shown::message)
@@ -532,35 +461,34 @@ class HostedMailTest extends MailStories {
     @Test
     void twoRoutersDoNotEachEraseTheOthersCopyOfAMessage() throws Exception {
         try (var twin = new MailStore(open())) {
-            for (MailStore run : List.of(store, twin)) assertThat(run.warmUp()).isTrue();
+            for (MailStore run : List.of(store, twin)) run.warmUp();
             for (MailStore run : List.of(store, twin))
                 assertThat(run.store(List.of(keyed(1, "precious")), start + MINUTE, _ -> {}))
                         .containsExactly(SAFE);
             for (MailStore run : List.of(store, twin)) {
-                run.lookAgain();
                 assertThat(Mail.texts(run)).containsExactly("precious");
             }
-            for (MailStore run : List.of(store, twin)) run.remove(Map.of(), 0, start);
+            for (MailStore run : List.of(store, twin)) run.sweep(true);
         }
         reopen();
         assertThat(texts()).containsExactly("precious");
 
         removeAll(0);
-        assertThat(store.storage().list(Storage.Section.PARCELS, Position.START).items())
+        assertThat(records().list(Storage.Section.PARCELS, Position.START).items())
                 .isEmpty();
     }
 
     @Test
     void aCopyThatAnotherRouterHidIsNotShownAfterItsOwnReadersAck() throws Exception {
         try (var twin = new MailStore(open())) {
-            assertThat(twin.warmUp()).isTrue();
+            twin.warmUp();
             storeAt(MINUTE, Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "read too"));
             assertThat(texts()).hasSize(2);
             twin.store(List.of(Mail.withKey(stored("b", 0, "read"), "key")), start + MINUTE, _ -> {});
             assertThat(Mail.texts(twin)).containsExactly("read", "read too");
         }
         reopen();
-        store.remove(Map.of(INCOMING, 1L), 0, start);
+        Mail.ack(store, Map.of(INCOMING, 1L), start);
 
         assertThat(texts()).isEmpty();
     }
@@ -570,7 +498,7 @@ class HostedMailTest extends MailStories {
         storeAt(HOUR, stored(INCOMING, 0, "read"), stored(StreamLabels.of(2), 0, "unread"));
         assertThat(texts()).hasSize(2);
         try (var twin = new MailStore(open())) {
-            twin.remove(Map.of(INCOMING, 0L), 0, start);
+            Mail.ack(twin, Map.of(INCOMING, 0L), start);
         }
         var reader = new FakeReader();
         try (Daemon daemon = LoneRouter.start(data)) {
@@ -584,12 +512,12 @@ class HostedMailTest extends MailStories {
 
     @Test
     void anAckFindsWhatAnotherRouterHasStoredSinceThisOneLooked() throws Exception {
-        assertThat(store.warmUp()).isTrue();
+        store.warmUp();
         try (var twin = new MailStore(open())) {
             assertThat(twin.store(List.of(stored(INCOMING, 0, "read")), start + MINUTE, _ -> {}))
                     .containsExactly(SAFE);
         }
-        store.remove(Map.of(INCOMING, 0L), 0, start);
+        Mail.ack(store, Map.of(INCOMING, 0L), start);
 
         reopen();
         assertThat(texts()).isEmpty();
@@ -602,7 +530,6 @@ class HostedMailTest extends MailStories {
         try (var twin = new MailStore(open())) {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
-        store.lookAgain();
 
         readAndRemove("1", 0);
 
@@ -618,7 +545,7 @@ class HostedMailTest extends MailStories {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
         for (int run = 0; run < 2; run++) {
-            store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+            Mail.ack(store, Map.of("1", 0L), start);
             reopen();
         }
         assertThat(texts()).containsExactly("for the other reader");
@@ -634,37 +561,36 @@ class HostedMailTest extends MailStories {
         reopen();
 
         assertThat(Mail.read(store)).map(it -> it.message().stream()).allMatch(StreamLabels::isRouters);
-        assertThat(store.remove(Map.of("1", 0L), Long.MAX_VALUE, start)).containsValue(MailStore.AckResult.AMBIGUOUS);
+        assertThat(Mail.ack(store, Map.of("1", 0L), start)).containsValue(Acks.Result.AMBIGUOUS);
         assertThat(texts()).containsExactly("for the other reader");
     }
 
     @Test
     void norOneThatTookTheLabelWhereTheFirstAckWasDone() throws Exception {
         storeAt(MINUTE, stored(1L, 0, "own"));
-        store.remove(Map.of("1", 0L), Long.MAX_VALUE, start);
+        Mail.ack(store, Map.of("1", 0L), start);
         reopen();
         storeAt(MINUTE, stored(1L, 0, "for the other reader"));
         reopen();
 
-        store.remove(Map.of("1", 0L), 0, start);
+        Mail.ack(store, Map.of("1", 0L), start);
 
         assertThat(texts()).containsExactly("for the other reader");
     }
 
     @Test
-    void norIfTheFirstAnswerWasShownAndThenTakenBack() throws Exception {
+    void norIfTheFirstAnswerWasShownThoughItWasLate() throws Exception {
         freezeDuringTheNextWrite();
         assertThat(storeAt(MINUTE, Mail.forReader(1, late(stored(1L, 0, "late")))))
                 .containsExactly(LATE);
         try (var twin = new MailStore(open())) {
             assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
         }
-        store.retractUnconfirmed();
         assertThat(storeAt(MINUTE, Mail.forReader(2, stored(1L, 0, "for the next reader"))))
                 .containsExactly(SAFE);
         reopen();
 
-        store.remove(Map.of("1", 0L), 0, start);
+        Mail.ack(store, Map.of("1", 0L), start);
 
         assertThat(texts()).containsExactly("for the next reader");
     }
@@ -676,7 +602,7 @@ class HostedMailTest extends MailStories {
             assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
         }
 
-        store.remove(Map.of("1", 0L), 0, start);
+        Mail.ack(store, Map.of("1", 0L), start);
 
         assertThat(texts()).isEmpty();
     }
@@ -705,7 +631,7 @@ class HostedMailTest extends MailStories {
         var directory = new DataDirectory(here);
         var unsaved = new CopyOnWriteArrayList<String>();
         var files = new MailFiles(directory, QUOTA, unsaved::add);
-        try (Storage hosted = moveWith(files, Token.issue(group.root, firstHosts, "tenant", quota))) {
+        try (MailStorage hosted = moveWith(files, Token.issue(group.root, firstHosts, "tenant", quota))) {
             Files.createDirectory(directory.hostsFile("box"));
             hosted.probe();
         }
@@ -720,24 +646,24 @@ class HostedMailTest extends MailStories {
 
     @Test
     void anAckSparesAnotherRoutersStreamWithTheSameLabel() throws Exception {
-        MailStore.Pass pass = store.newPass();
-        assertThat(store.readersLabels(9)).isEmpty();
+        MailStore.Pass pass = store.newPass(0);
+        assertThat(Mail.readersLabels(store)).isEmpty();
         try (var twin = new MailStore(open())) {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
         storeAt(MINUTE, stored(1L, 0, "own"), stored(1L, 1, "own too"));
-        pass.lookAgain();
-        String other = pass.read().getFirst().message().stream();
-        List<MailStore.Shown> own = pass.read();
+        pass.reading().poll();
+        String other = pass.read(start).getFirst().message().stream();
+        List<MailStore.Shown> own = pass.read(start);
         assertThat(own).map(it -> it.message().label()).containsExactly(1L, 1L);
-        own.forEach(it -> pass.onShown(it.message()));
+        own.forEach(pass::onShown);
 
-        store.remove(Map.of("1", 1L), Long.MAX_VALUE, start);
+        Mail.ack(store, Map.of("1", 1L), start);
 
         reopen();
         assertThat(texts()).containsExactly("for the other reader");
         assertThat(other).matches(StreamLabels::isRouters);
-        store.remove(Map.of(other, 0L), 0, start);
+        Mail.ack(store, Map.of(other, 0L), start);
         assertThat(texts()).isEmpty();
     }
 
@@ -779,15 +705,15 @@ class HostedMailTest extends MailStories {
 
         MailFiles.Plan plan = files.plan("box", Placement.AS_BEFORE);
         assertThat(plan.token()).isNull();
-        try (Storage hosted = open(plan.keys(), token)) {
-            assertThat(hosted.list(Storage.Section.PARCELS, Position.START).items())
+        try (HostedMail hosted = open(plan.keys(), token)) {
+            assertThat(hosted.records().list(Storage.Section.PARCELS, Position.START).items())
                     .as("what uses the quota")
                     .isEmpty();
         }
         try (var old = new MailStore(files.openOneCopy(plan))) {
             assertThat(Mail.texts(old)).hasSize(6);
-            old.remove(Map.of("a", 0L, "b", 0L, "c", 1L), 0, start);
-            if (why.endsWith("deleted")) old.remove(Map.of("b", 1L, "c", 2L), 0, start);
+            Mail.ack(old, Map.of("a", 0L, "b", 0L, "c", 1L), start);
+            if (why.endsWith("deleted")) Mail.ack(old, Map.of("b", 1L, "c", 2L), start);
         }
         if (why.endsWith("deleted")) files.delete("box");
         try (var moved = new MailStore(moveWith(files, Token.issue(group.root, firstHosts, "another", quota)))) {
@@ -801,6 +727,7 @@ class HostedMailTest extends MailStories {
         reopen();
         for (int i = 0; i < 32; i++) store(stored("a", i, "x".repeat(QUOTA)));
         reopen();
+        var _ = store.storage().newestEpoch();
         var requests = new CopyOnWriteArrayList<Request>();
         network.tap = (from, _, request) -> {
             if (from.equals(caller)) requests.add(parse(request));
@@ -809,8 +736,7 @@ class HostedMailTest extends MailStories {
         assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
         assertThat(requests)
                 .hasOnlyElementsOfType(Request.Put.class)
-                .as("the parcel, and maybe its signed list")
-                .hasSizeLessThanOrEqualTo(6);
+                .hasSizeLessThanOrEqualTo(3);
     }
 
     @Test
@@ -823,9 +749,9 @@ class HostedMailTest extends MailStories {
                     start,
                     _ -> {});
             Mail.read(old);
-            old.remove(Map.of("a", 0L, "b", 0L), Long.MAX_VALUE, start);
+            Mail.ack(old, Map.of("a", 0L, "b", 0L), start);
 
-            for (int tries = 0; tries < 2; tries++) ((HostedStorage) store.storage()).copyFrom(old.storage());
+            for (int tries = 0; tries < 2; tries++) move(old);
         }
 
         store(Mail.withKey(stored("c", 0, "sent again"), "other"));
@@ -852,10 +778,9 @@ class HostedMailTest extends MailStories {
         }
     }
 
-    /** Its router was killed while it took back a batch, and only one host has the void. */
     @Test
-    void aResendIsNotConfirmedByAMessageThatIsBeingTakenBack() throws Exception {
-        reopenWithAVoidOnlyAtAHostThatIsCutOff();
+    void aLateMessageAndItsResendAreShownOnce() throws Exception {
+        reopenAfterALateMessageWithAHostCutOff();
         store.warmUp();
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
 
@@ -875,10 +800,9 @@ class HostedMailTest extends MailStories {
             assertThat(successor.store(List.of(keyed(1, "sent again")), start + MINUTE, _ -> {}))
                     .containsExactly(SAFE);
             assertThat(Mail.texts(successor)).hasSize(1);
-            successor.remove(Map.of(), 0, start + MINUTE);
+            successor.sweep(true);
         }
 
-        store.retractUnconfirmed();
         reopen();
 
         assertThat(texts()).hasSize(1);
@@ -889,11 +813,11 @@ class HostedMailTest extends MailStories {
         Path file = here.resolve("box.db");
         try (MailStore old = Mail.open(file)) {
             old.store(List.of(stored("a", 0, "read"), stored("b", 0, "unread")), start, _ -> {});
-            ((HostedStorage) store.storage()).copyFrom(old.storage());
+            move(old);
             readAndRemove("a", 0);
             reopen();
 
-            ((HostedStorage) store.storage()).copyFrom(old.storage());
+            move(old);
         }
         assertThat(texts()).containsExactly("unread");
     }
@@ -902,7 +826,7 @@ class HostedMailTest extends MailStories {
     void newMailGoesBehindMovedMailWhateverTheClockSays(@TempDir Path here) throws Exception {
         try (MailStore old = Mail.open(here.resolve("box.db"))) {
             old.store(List.of(stored("a", 0, "first")), start + 5_000, _ -> {});
-            ((HostedStorage) store.storage()).copyFrom(old.storage());
+            move(old);
         }
         store(stored("b", 0, "second"));
         reopen();
@@ -914,12 +838,12 @@ class HostedMailTest extends MailStories {
     void oldMailMovesToHostsThatAnotherMachineHasUsed(@TempDir Path here) throws Exception {
         store(stored("a", 0, "read"));
         readAndRemove("a", 0);
-        store.sweep(start);
+        store.raiseFloor(start);
         Path file = here.resolve("box.db");
         Mail.put(file, stored("b", 0, "unread"));
 
         try (MailStore old = Mail.open(file)) {
-            ((HostedStorage) store.storage()).copyFrom(old.storage());
+            move(old);
         }
         assertThat(texts()).containsExactly("unread");
     }
@@ -927,21 +851,54 @@ class HostedMailTest extends MailStories {
     @Test
     void evenIfThatMachineRaisesTheFloorMeanwhile(@TempDir Path here) throws Exception {
         Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "unread"));
-        Storage hosted = store.storage();
-        var raced = (Move.Hosts) Proxy.newProxyInstance(
-                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
-                    Object result = method.invoke(hosted, arguments);
-                    if (method.getName().equals("floor") && arguments[0] == Storage.Section.PARCELS)
-                        hosted.compact(start - 48 * HOUR);
-                    return result;
-                });
 
         try (MailStore old = Mail.open(here.resolve("box.db"))) {
-            if (catchThrowable(() -> Move.copy(old.storage(), raced)) != null) move(old);
+            assertThat(new Move(fileOf(old), hosted()).run(() -> store.raiseFloor(start)))
+                    .isEmpty();
         }
 
         reopen();
         assertThat(texts()).containsExactly("unread");
+    }
+
+    @Test
+    void aReaderIsShownNothingOfAMoveUntilItEndsAndThenAll(@TempDir Path here) throws Exception {
+        Mail.put(here.resolve("box.db"), Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "unread"));
+        try (MailStore old = Mail.open(here.resolve("box.db"));
+                HostedMail mover = open()) {
+            Mail.ack(old, Map.of(INCOMING, 0L), start);
+            assertThatThrownBy(() -> new Move(fileOf(old), mover).run(HostedMailTest::crash))
+                    .isInstanceOf(StorageFailure.class);
+            MailStore.Pass pass = store.newPass(0);
+            assertThat(pass.read(start)).isEmpty();
+
+            assertThat(new Move(fileOf(old), mover).run(() -> {})).isEmpty();
+
+            pass.reading().poll();
+            assertThat(Mail.read(pass)).map(it -> it.message().seq()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void aMoveThatIsHeldUpForDaysBeginsAgainAndBringsEachMessageOnce(@TempDir Path here) throws Exception {
+        Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "x".repeat(QUOTA * 2 / 3)));
+        try (MailStore old = Mail.open(here.resolve("box.db"))) {
+            assertThatThrownBy(() -> new Move(fileOf(old), hosted()).run(HostedMailTest::crash))
+                    .isInstanceOf(StorageFailure.class);
+            awaitSameRecords();
+            network.daysAhead = 3;
+
+            move(old);
+        }
+
+        assertThat(texts()).hasSize(1);
+        assertThat(records().list(Storage.Section.PARCELS, Position.START).items())
+                .singleElement()
+                .matches(it -> it.name().position().began() > start / 1000 + 3600, "is of the second try");
+    }
+
+    private static void crash() throws StorageFailure {
+        throw StorageFailure.offline();
     }
 
     @Test
@@ -955,18 +912,18 @@ class HostedMailTest extends MailStories {
                 stored(INCOMING, 2, "unread"));
         try (MailStore old = Mail.open(file)) {
             assertThat(Mail.read(old)).hasSize(3);
-            old.remove(Map.of(INCOMING, 1L), Long.MAX_VALUE, 0);
+            Mail.ack(old, Map.of(INCOMING, 1L), 0);
             var firstPageOnly = (Storage) Proxy.newProxyInstance(
                     Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, (self, method, arguments) -> {
                         if (method.getName().equals("forEachPage"))
                             return InvocationHandler.invokeDefault(self, method, arguments);
-                        Object result = method.invoke(old.storage(), arguments);
+                        Object result = method.invoke(fileOf(old), arguments);
                         if (!(result instanceof Storage.Page page) || arguments[0] != Storage.Section.PARCELS)
                             return result;
                         if (!arguments[1].equals(Position.START)) throw StorageFailure.offline();
                         return new Storage.Page(page.items().subList(0, 1), true);
                     });
-            assertThatThrownBy(() -> ((HostedStorage) store.storage()).copyFrom(firstPageOnly))
+            assertThatThrownBy(() -> new Move(firstPageOnly, hosted()).run(() -> {}))
                     .isInstanceOf(StorageFailure.class);
 
             move(old);
@@ -978,22 +935,27 @@ class HostedMailTest extends MailStories {
 
     @Test
     void aDeletionThatStallsLeavesTheAcksOfMailThatAnotherRouterStoresMeanwhile() throws Exception {
-        Storage hosted = open();
-        var hasStalled = new AtomicBoolean();
-        var stalling = (Storage) Proxy.newProxyInstance(
-                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
-                    if (method.getName().equals("erase") && !hasStalled.getAndSet(true)) {
-                        store(stored(INCOMING, 0, "read"), stored(INCOMING, 1, "unread"));
-                        readAndRemove(INCOMING, 0);
-                        hosted.forgetWhatIsKnown();
-                    }
-                    return method.invoke(hosted, arguments);
-                });
         store(keyed(1, "old"));
         removeAll(0);
-
-        try (var deleting = new MailStore(stalling)) {
-            deleting.eraseLeftovers(start);
+        var isErasing = new CompletableFuture<Boolean>();
+        var released = new CompletableFuture<Boolean>();
+        try (var deleting = new MailStore(open())) {
+            network.tap = (from, _, request) -> {
+                if (!from.equals(caller) || !writes(request, Entry::isTombstone)) return;
+                isErasing.complete(true);
+                released.join();
+            };
+            CompletableFuture<Boolean> deleted = Background.start(() -> {
+                deleting.eraseLeftovers();
+                return true;
+            });
+            isErasing.join();
+            store(Mail.withKey(stored(INCOMING, 0, "read"), "new"), stored(INCOMING, 1, "unread"));
+            readAndRemove(INCOMING, 0);
+            released.complete(true);
+            deleted.join();
+        } finally {
+            released.complete(true);
         }
 
         reopen();
@@ -1001,26 +963,18 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    void aPageThatLacksAParcelIsReadAgainFromItsStart() throws Exception {
+    void aParcelThatAPageLacksIsFetchedBeforeItsSuccessor() throws Exception {
         store(stored(StreamLabels.of(2), 0, "of an earlier run"));
         reopen();
         storeAt(2_000, stored(StreamLabels.of(3), 0, "begins an epoch"));
-        var lastParcel = new AtomicReference<>(Position.START);
-        for (int seq = 0; seq < 2; seq++) {
-            Arrival it = stored(INCOMING, seq, "m" + seq);
-            store(new Arrival(it.stored(), it.key(), it.deadline(), 0, lastParcel));
-        }
-        Storage hosted = open();
-        var hasLacked = new AtomicBoolean();
-        var lacking = (Storage) Proxy.newProxyInstance(
-                Storage.class.getClassLoader(), HostedStorage.class.getInterfaces(), (_, method, arguments) -> {
-                    Object result = method.invoke(hosted, arguments);
-                    if (!(result instanceof Storage.Page page) || page.items().size() != 4 || hasLacked.getAndSet(true))
-                        return result;
-                    var items = new ArrayList<>(page.items());
-                    items.remove(2);
-                    return new Storage.Page(items, false);
-                });
+        for (int seq = 0; seq < 2; seq++) store(stored(INCOMING, seq, "m" + seq));
+        MailStorage hosted = open();
+        var lacking = replacing(MailStorage.class, hosted, "letters", () -> {
+            LetterFeed feed = hosted.letters();
+            return replacing(LetterFeed.class, feed, "next", () -> feed.next().stream()
+                    .filter(it -> it.stream() != StreamLabels.numberOf(INCOMING) || it.first() != 0)
+                    .toList());
+        });
 
         try (var reader = new MailStore(lacking)) {
             assertThat(Mail.texts(reader)).containsExactly("of an earlier run", "begins an epoch", "m0", "m1");
@@ -1032,7 +986,7 @@ class HostedMailTest extends MailStories {
         Path file = here.resolve("box.db");
         Mail.put(file, Mail.withKey(stored(INCOMING, 0, "tip"), "key"));
         try (MailStore old = Mail.open(file)) {
-            old.remove(Map.of(INCOMING, 0L), 0, 0);
+            Mail.ack(old, Map.of(INCOMING, 0L), 0);
             move(old);
         }
         Mail.put(file, Mail.withKey(stored(StreamLabels.of(2), 0, "resend"), "key"));
@@ -1064,11 +1018,11 @@ class HostedMailTest extends MailStories {
     }
 
     @Test
-    void norIsItErasedAsARepeatOfThatMessage() throws Exception {
-        reopenWithAVoidOnlyAtAHostThatIsCutOff();
+    void aResendIsNotErasedAsARepeatOfALateMessage() throws Exception {
+        reopenAfterALateMessageWithAHostCutOff();
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
         assertThat(texts()).hasSize(1);
-        store.remove(Map.of(), 0, start);
+        store.sweep(true);
 
         cutOff(-1);
         awaitSameRecords();
@@ -1122,7 +1076,7 @@ class HostedMailTest extends MailStories {
         }
         reopen();
         assertThat(texts()).containsExactly("held since");
-        assertThat(store.readersLabels(9)).containsExactly("b");
+        assertThat(Mail.readersLabels(store)).containsExactly("b");
     }
 
     @Test
@@ -1130,7 +1084,7 @@ class HostedMailTest extends MailStories {
         Mail.put(here.resolve("box.db"), stored("a", 0, "read"), stored("b", 0, "unread"));
         Path backup = Files.copy(here.resolve("box.db"), here.resolve("backup.db"));
         try (MailStore old = Mail.open(here.resolve("box.db"))) {
-            old.remove(Map.of("a", 0L), 0, start);
+            Mail.ack(old, Map.of("a", 0L), start);
             move(old);
         }
         Mail.put(backup, stored("c", 0, "held since"));
@@ -1165,7 +1119,7 @@ class HostedMailTest extends MailStories {
         moveConverted(here.resolve("older.db"), List.of(stored("a", 0, "read before the move")));
         reopen();
 
-        assertThat(store.readersLabels(9)).containsExactly("a");
+        assertThat(Mail.readersLabels(store)).containsExactly("a");
         assertThat(store.storage().continuity().warning("box").orElseThrow()).contains("started from a copy");
     }
 
@@ -1248,15 +1202,7 @@ class HostedMailTest extends MailStories {
 
     @Test
     void whileTheWayIsCongestedABurstOfShortMailIsNoLongWrite(@TempDir Path data) throws Exception {
-        Storage hosted = store.storage();
-        var congested = (Storage) Proxy.newProxyInstance(
-                Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, (_, method, arguments) -> {
-                    try {
-                        return method.getName().equals("isCongested") ? true : method.invoke(hosted, arguments);
-                    } catch (InvocationTargetException e) {
-                        throw e.getTargetException();
-                    }
-                });
+        var congested = replacing(MailStorage.class, store.storage(), "isCongested", () -> true);
         var longest = new AtomicLong();
         network.tap = (from, _, request) -> {
             if (from.equals(caller)) longest.accumulateAndGet(request.length, Math::max);
@@ -1370,10 +1316,11 @@ class HostedMailTest extends MailStories {
         revoke();
         awaitSameRecords();
 
+        var keys = new Fact.Done(Collections.nCopies(42_000, new Key(0, 0, 0, false)));
         // As much as 2,000 short keyed messages take if each is acknowledged alone.
         for (int count = 1; count <= 3; count++) {
-            var name = new Storage.Name(Storage.Section.KEYS, new Position(start / 1000, 1, count));
-            store.storage().write(List.of(new Storage.Item(name, 0, new byte[24 * 21_000])));
+            var name = new Storage.Name(Storage.Section.DONE, new Position(start / 1000, 1, count));
+            records().write(List.of(FactFormat.toItem(keys, name::position)));
         }
         readAndRemove(INCOMING, 0);
 
@@ -1387,8 +1334,8 @@ class HostedMailTest extends MailStories {
 
         assertThatThrownBy(() -> {
                     for (int count = 1; count <= 3; count++) {
-                        var name = new Storage.Name(Storage.Section.KEYS, new Position(start / 1000, 1, count));
-                        store.storage().write(List.of(new Storage.Item(name, 0, new byte[Storage.MAX_BYTES])));
+                        var name = new Storage.Name(Storage.Section.DONE, new Position(start / 1000, 1, count));
+                        records().write(List.of(new Storage.Item(name, 0, new byte[Storage.MAX_BYTES])));
                     }
                 })
                 .hasMessageContaining("revoked");
@@ -1403,7 +1350,7 @@ class HostedMailTest extends MailStories {
         leaveOnACutOffHost(arrival, 0);
     }
 
-    /** The mailbox's router is killed before it can take the message back. */
+    /** The mailbox's router is killed, and only one host has the message. */
     private void leaveOnACutOffHost(Arrival arrival, long time) throws Exception {
         network.tap = (from, to, _) -> {
             if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
@@ -1426,14 +1373,32 @@ class HostedMailTest extends MailStories {
         }
     }
 
-    private Storage moveWith(MailFiles files, Token token) throws Exception {
+    private MailStorage moveWith(MailFiles files, Token token) throws Exception {
         RpcTransport transport = network.join();
         caller = transport.address();
         return files.openHosted(files.plan("box", new Placement.Hosts(token)), token, transport, () -> {});
     }
 
     private void move(MailStore old) throws Exception {
-        ((HostedStorage) store.storage()).copyFrom(old.storage());
+        assertThat(new Move(fileOf(old), hosted()).run(() -> {})).isEmpty();
+    }
+
+    private HostedMail hosted() {
+        return (HostedMail) store.storage();
+    }
+
+    private static Storage fileOf(MailStore old) {
+        return ((FileMail) old.storage()).file();
+    }
+
+    private static <T> T replacing(Class<T> type, T real, String name, Callable<Object> other) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+            try {
+                return method.getName().equals(name) ? other.call() : method.invoke(real, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+            }
+        }));
     }
 
     private void moveConverted(Path file, List<Arrival> mail) throws Exception {
@@ -1451,10 +1416,10 @@ class HostedMailTest extends MailStories {
         return late(arrival);
     }
 
-    private Storage open(Seed mailbox, Token token) {
+    private HostedMail open(Seed mailbox, Token token) {
         RpcTransport transport = network.join();
         caller = transport.address();
-        return new HostedStorage(transport, () -> {}, mailbox, token, cacheRoom, newerTokens::add);
+        return new HostedMail(transport, () -> {}, mailbox, token, newerTokens::add);
     }
 
     /** With -1, nobody is. */
@@ -1475,12 +1440,6 @@ class HostedMailTest extends MailStories {
                         == 1);
     }
 
-    /** A batch is taken back by parcels of version 1. A writer's first signed list has that version too, in another section. */
-    private static boolean isVoid(Entry entry) {
-        int sectionAt = 266;
-        return entry.version() == 1 && entry.bytes()[sectionAt] == 0;
-    }
-
     private boolean writes(byte[] request, Predicate<Entry> kind) throws IOException {
         try {
             return parse(request) instanceof Request.Put put
@@ -1499,14 +1458,10 @@ class HostedMailTest extends MailStories {
         }
     }
 
-    private void reopenWithAVoidOnlyAtAHostThatIsCutOff() throws Exception {
+    private void reopenAfterALateMessageWithAHostCutOff() throws Exception {
         freezeDuringTheNextWrite();
         assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
         awaitSameRecords();
-        network.tap = (from, to, _) -> {
-            if (!from.equals(caller) || !to.equals(group.address(2))) throw new IOException("cut");
-        };
-        assertThatThrownBy(store::retractUnconfirmed).hasMessageContaining("Fewer than two");
         cutOff(2);
         reopen();
     }
