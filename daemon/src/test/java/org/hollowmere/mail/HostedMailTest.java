@@ -1,20 +1,5 @@
 package org.hollowmere.mail;
 
-import org.hollowmere.mail.facts.Acks;
-import org.hollowmere.mail.box.Background;
-import java.util.Collections;
-import org.hollowmere.mail.facts.Fact;
-import org.hollowmere.mail.box.FactFormat;
-import org.hollowmere.mail.box.FileMail;
-import org.hollowmere.mail.hosts.HostedMail;
-import org.hollowmere.mail.facts.Key;
-import org.hollowmere.mail.facts.LetterFeed;
-import org.hollowmere.mail.box.MailStorage;
-import org.hollowmere.mail.hosts.Move;
-import org.hollowmere.mail.box.Records;
-
-import java.util.concurrent.Callable;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,16 +19,16 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
@@ -56,17 +41,28 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.fixture.LoneRouter;
+import org.hollowmere.mail.box.Background;
+import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.Import;
+import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
+import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Stamp;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.Acks;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.Key;
+import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.MailFormat;
 import org.hollowmere.mail.hosts.MailPolicy;
+import org.hollowmere.mail.hosts.Move;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.store.DataDirectory;
@@ -93,7 +89,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox on three hosts. Its router keeps nothing, so each reopening is a new machine with the keys and the token. */
 @Tag("slow")
@@ -162,8 +157,9 @@ class HostedMailTest extends MailStories {
     @Override
     void setErasingFails(boolean fails) {
         network.tap = (from, _, request) -> {
-            if (fails && from.equals(caller) && writes(request, it -> it.isTombstone() || it.floor().isPresent()))
-                throw new IOException("cut");
+            if (fails
+                    && from.equals(caller)
+                    && writes(request, it -> it.isTombstone() || it.floor().isPresent())) throw new IOException("cut");
         };
     }
 
@@ -706,7 +702,9 @@ class HostedMailTest extends MailStories {
         MailFiles.Plan plan = files.plan("box", Placement.AS_BEFORE);
         assertThat(plan.token()).isNull();
         try (HostedMail hosted = open(plan.keys(), token)) {
-            assertThat(hosted.records().list(Storage.Section.PARCELS, Position.START).items())
+            assertThat(hosted.records()
+                            .list(Storage.Section.PARCELS, Position.START)
+                            .items())
                     .as("what uses the quota")
                     .isEmpty();
         }
@@ -734,9 +732,7 @@ class HostedMailTest extends MailStories {
         };
 
         assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
-        assertThat(requests)
-                .hasOnlyElementsOfType(Request.Put.class)
-                .hasSizeLessThanOrEqualTo(3);
+        assertThat(requests).hasOnlyElementsOfType(Request.Put.class).hasSizeLessThanOrEqualTo(3);
     }
 
     @Test
@@ -863,7 +859,10 @@ class HostedMailTest extends MailStories {
 
     @Test
     void aReaderIsShownNothingOfAMoveUntilItEndsAndThenAll(@TempDir Path here) throws Exception {
-        Mail.put(here.resolve("box.db"), Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "unread"));
+        Mail.put(
+                here.resolve("box.db"),
+                Mail.withKey(stored(INCOMING, 0, "read"), "key"),
+                stored(INCOMING, 1, "unread"));
         try (MailStore old = Mail.open(here.resolve("box.db"));
                 HostedMail mover = open()) {
             Mail.ack(old, Map.of(INCOMING, 0L), start);
@@ -971,9 +970,13 @@ class HostedMailTest extends MailStories {
         MailStorage hosted = open();
         var lacking = replacing(MailStorage.class, hosted, "letters", () -> {
             LetterFeed feed = hosted.letters();
-            return replacing(LetterFeed.class, feed, "next", () -> feed.next().stream()
-                    .filter(it -> it.stream() != StreamLabels.numberOf(INCOMING) || it.first() != 0)
-                    .toList());
+            return replacing(
+                    LetterFeed.class,
+                    feed,
+                    "next",
+                    () -> feed.next().stream()
+                            .filter(it -> it.stream() != StreamLabels.numberOf(INCOMING) || it.first() != 0)
+                            .toList());
         });
 
         try (var reader = new MailStore(lacking)) {
@@ -1392,13 +1395,14 @@ class HostedMailTest extends MailStories {
     }
 
     private static <T> T replacing(Class<T> type, T real, String name, Callable<Object> other) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-            try {
-                return method.getName().equals(name) ? other.call() : method.invoke(real, arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getTargetException();
-            }
-        }));
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    try {
+                        return method.getName().equals(name) ? other.call() : method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getTargetException();
+                    }
+                }));
     }
 
     private void moveConverted(Path file, List<Arrival> mail) throws Exception {

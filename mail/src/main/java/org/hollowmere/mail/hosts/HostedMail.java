@@ -116,19 +116,11 @@ public final class HostedMail implements MailStorage {
         return hosts.isCongested();
     }
 
-    /** Only an epoch that has not surely passed can matter, so this mostly lists nothing. */
     @Override
     public long newestEpoch() throws StorageFailure {
         if (newestEpoch >= 0) return newestEpoch;
         try (var _ = findingEpoch.take()) {
-            for (long newest = 0; newestEpoch < 0; ) {
-                var from = new Position(Math.max(hosts.surelyPast() / 1000, newest + 1), 0, 0);
-                Slice slice = hosts.peek(letters.box(false), HostCalls.NO_CREDENTIAL, Optional.of(letters.id(from)));
-                if (!slice.found().isEmpty())
-                    newest = HostedLetters.positionOf(slice.found().getLast().entry())
-                            .began();
-                if (slice.found().isEmpty() || slice.next().isEmpty()) newestEpoch = newest;
-            }
+            if (newestEpoch < 0) newestEpoch = records.newestEpoch();
             return newestEpoch;
         }
     }

@@ -62,6 +62,17 @@ public final class HostedRecords implements Records {
         return sealer.unsealed(type, new Name(section, new Position(Math.max(0, began), 0, 0)));
     }
 
+    /** Of the parcels. Only an epoch that has not surely passed can matter, so this mostly lists nothing. */
+    long newestEpoch() throws StorageFailure {
+        for (long newest = 0; ; ) {
+            var from = new Name(Section.PARCELS, new Position(Math.max(hosts.surelyPast() / 1000, newest + 1), 0, 0));
+            Slice slice = hosts.peek(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.of(sealer.id(from)));
+            if (slice.found().isEmpty()) return newest;
+            newest = HostedLetters.positionOf(slice.found().getLast().entry()).began();
+            if (slice.next().isEmpty()) return newest;
+        }
+    }
+
     /** Every parcel that began before this second is erased. */
     long floorOfParcels() throws StorageFailure {
         RecordId end = sealer.id(new Name(Section.PARCELS, MailFormat.BALLOT.position()));

@@ -81,8 +81,8 @@ public final class Move {
                 abandon(earlier);
         }
         if (hosts.isRevoked()) return Optional.of(HostCalls.failure(Refusal.Reason.NOT_ALLOWED));
-        Position move = Position.ofMove(
-                hosts.hosts.networkTime() / 1000, Platform.current().random().nextLong());
+        long began = Math.max(hosts.hosts.networkTime() / 1000, hosts.newestEpoch() + 1);
+        Position move = Position.ofMove(began, Platform.current().random().nextLong());
         note(move, Stage.BEGUN);
         try (var known = new MovedMail(new Scratch());
                 Rows facts = new Scratch()) {
