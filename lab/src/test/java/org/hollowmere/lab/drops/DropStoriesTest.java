@@ -790,7 +790,10 @@ class DropStoriesTest {
             DropAddress drop = owner.address();
             new Sender(world, owner).sendAndWait("hello", friend.address());
             assertThat(friend.readAll()).containsExactly("hello/0");
-            assertThat(Heading.of(friend.read.getFirst().posting().header(), drop.owner()).replyTo().map(DropAddress::revealText)).contains(drop.revealText());
+            assertThat(Heading.of(friend.read.getFirst().posting().header(), drop.owner())
+                            .replyTo()
+                            .map(DropAddress::revealText))
+                    .contains(drop.revealText());
             friend.ack(friend.read.getFirst());
             friend = friend.onAnotherMachine();
 

@@ -129,7 +129,8 @@ final class MailRouter {
             // The reader counts from 1, as every copy of its program does.
             asker = reader;
             int label = 1;
-            while (!reader.endedLabels.add(String.valueOf(label)) || !reader.cursor.takeLabel(String.valueOf(label))) label++;
+            while (!reader.endedLabels.add(String.valueOf(label)) || !reader.cursor.takeLabel(String.valueOf(label)))
+                label++;
             reader.labels.put(stream, String.valueOf(label));
             reader.connection.onAsked(String.valueOf(label), name);
         }

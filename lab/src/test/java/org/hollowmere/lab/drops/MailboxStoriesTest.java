@@ -130,8 +130,7 @@ class MailboxStoriesTest {
                     new StoredMessage(StreamLabels.of(1), 0, keys.address(Suite.crypto()), Bytes.ascii("first")),
                     new byte[0],
                     new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
-            try (var run = new MailStore(
-                    new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))) {
+            try (var run = new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))) {
                 assertThat(run.store(List.of(first), world.now() + 3_600_000, _ -> {}))
                         .containsExactly(MailStore.Verdict.SAFE);
             }
@@ -482,7 +481,8 @@ class MailboxStoriesTest {
 
             var hosts = new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {});
             for (Section section : List.of(Section.PARCELS, Section.PICKS, Section.DONE))
-                assertThat(hosts.records().list(section, Position.START).items()).isEmpty();
+                assertThat(hosts.records().list(section, Position.START).items())
+                        .isEmpty();
         });
     }
 

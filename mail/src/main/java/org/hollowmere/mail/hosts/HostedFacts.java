@@ -157,8 +157,8 @@ final class HostedFacts {
     }
 
     private void upgrade(boolean isFirst) throws StorageFailure {
-        isUpgraded = marks.contains(Marks.UPGRADED.position())
-                || upgrade.run(isFirst, () -> records.has(Marks.UPGRADED));
+        isUpgraded =
+                marks.contains(Marks.UPGRADED.position()) || upgrade.run(isFirst, () -> records.has(Marks.UPGRADED));
     }
 
     /** A move's facts were confirmed before its mark was written, so a listing that begins after the mark was met has them all. */

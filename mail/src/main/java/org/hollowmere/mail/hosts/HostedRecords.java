@@ -66,7 +66,8 @@ public final class HostedRecords implements Records {
     long newestEpoch() throws StorageFailure {
         for (long newest = 0; ; ) {
             var from = new Name(Section.PARCELS, new Position(Math.max(hosts.surelyPast() / 1000, newest + 1), 0, 0));
-            Slice slice = hosts.peek(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.of(sealer.id(from)));
+            Slice slice =
+                    hosts.peek(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.of(sealer.id(from)));
             if (slice.found().isEmpty()) return newest;
             newest = HostedLetters.positionOf(slice.found().getLast().entry()).began();
             if (slice.next().isEmpty()) return newest;

@@ -31,7 +31,8 @@ final class HostedUpgrade {
     private static final Name OLD_RESTORED = new Name(Section.NOTES, new Position(LAST_SECOND, 0, 1));
 
     /** Earlier releases cannot read it, and take the mailbox offline. They would show acknowledged mail, and misread acks. */
-    private static final Item STOP = new Item(new Name(Section.KEYS, new Position(LAST_SECOND, 0, 1)), 3, new byte[] {2});
+    private static final Item STOP =
+            new Item(new Name(Section.KEYS, new Position(LAST_SECOND, 0, 1)), 3, new byte[] {2});
 
     @FunctionalInterface
     interface Rival {

@@ -36,7 +36,8 @@ final class OldPins {
     private static final long DETACHED = 4;
 
     private static final int FORMAT = 1;
-    private static final String ADD = "INSERT INTO copies (letter, seq, high, low, at, until) VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING";
+    private static final String ADD =
+            "INSERT INTO copies (letter, seq, high, low, at, until) VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING";
     private static final String WHERE = " WHERE letter = ?1 AND seq = ?2";
     private static final String IS_LIKE_IT = "high = it.high AND low = it.low AND at <= it.until AND until >= it.at";
     private static final String IS_DONE = "EXISTS (SELECT 1 FROM done WHERE " + IS_LIKE_IT + ")";
@@ -122,21 +123,18 @@ final class OldPins {
      */
     void writeTo(FactWriter out, long lastOldMail) throws StorageFailure {
         var ofLetter = new ArrayList<Copy>();
-        tables.forEach(
-                """
+        tables.forEach("""
                 SELECT letter, seq, high, low, at, stream IS NOT NULL, rank IS NOT NULL, is_detached, %s,
                     coalesce(stream, (SELECT streams.stream FROM streams WHERE hash = it.stream_hash), stream_hash),
                     (letter, seq) IS (SELECT letter, seq FROM copies WHERE stream IS NOT NULL AND %s
                         ORDER BY rank DESC, is_detached, at, letter, seq LIMIT 1)
-                FROM copies it ORDER BY letter, seq""".formatted(IS_DONE, IS_LIKE_IT),
-                OldPins::copy,
-                copy -> {
-                    if (!ofLetter.isEmpty() && !ofLetter.getLast().letter.equals(copy.letter)) {
-                        write(ofLetter, out, lastOldMail);
-                        ofLetter.clear();
-                    }
-                    ofLetter.add(copy);
-                });
+                FROM copies it ORDER BY letter, seq""".formatted(IS_DONE, IS_LIKE_IT), OldPins::copy, copy -> {
+            if (!ofLetter.isEmpty() && !ofLetter.getLast().letter.equals(copy.letter)) {
+                write(ofLetter, out, lastOldMail);
+                ofLetter.clear();
+            }
+            ofLetter.add(copy);
+        });
         write(ofLetter, out, lastOldMail);
     }
 
@@ -169,7 +167,10 @@ final class OldPins {
         }
         if (entries.isEmpty()) return;
         // Not every pin names its stream.
-        Copy named = ofLetter.stream().filter(it -> it.name.stream() != 0).findFirst().orElse(ofLetter.getFirst());
+        Copy named = ofLetter.stream()
+                .filter(it -> it.name.stream() != 0)
+                .findFirst()
+                .orElse(ofLetter.getFirst());
         if (!skips.isEmpty()) out.add(new Fact.Skip(named.letter, named.name.stream(), skips));
         out.add(new Fact.Pick(named.letter, named.name.stream(), 0, named.isStored ? 1 : 0, entries));
     }

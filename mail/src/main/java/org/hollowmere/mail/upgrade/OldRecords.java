@@ -75,7 +75,9 @@ public final class OldRecords implements AutoCloseable {
             try {
                 old.writeTo(file::write, Long.MIN_VALUE);
                 for (Section section : SECTIONS)
-                    file.forEachPage(section, items -> file.erase(items.stream().map(Item::name).toList()));
+                    file.forEachPage(
+                            section,
+                            items -> file.erase(items.stream().map(Item::name).toList()));
             } catch (StorageFailure e) {
                 if (e.kind() != StorageFailure.Kind.DISK_FULL) throw e;
                 old.writeTo(items -> giveFacts(items, sink), Long.MIN_VALUE);

@@ -44,7 +44,8 @@ public final class SharedLabels {
                 Asker own = letter.first() > last.seq ? last.asker : askerFrom(parcel);
                 streams.put(letter.stream(), new Last(letter.last(), own));
                 if (asker.equals(Asker.UNKNOWN) && !own.equals(asker))
-                    changed.add(new Item(item.name(), VERSION, parcel.askedBy(own).toItem().body()));
+                    changed.add(new Item(
+                            item.name(), VERSION, parcel.askedBy(own).toItem().body()));
             }
             if (!changed.isEmpty()) records.write(changed);
         });
