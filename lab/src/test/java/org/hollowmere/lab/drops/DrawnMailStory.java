@@ -165,7 +165,7 @@ final class DrawnMailStory {
         }
     }
 
-    /** Once all three hosts are heard, a liar hides nothing. Beside a full host it can still refuse what keys need written. */
+    /** Once all three hosts are heard, a liar hides nothing. */
     private void readBesideTheLiar() throws Exception {
         mischief.denyAll();
         sender.awaitOutcomes();
@@ -173,11 +173,7 @@ final class DrawnMailStory {
         if (routers.getFirst().hasFile() || !world.hosts.stream().allMatch(World.Host::serves)) return;
         for (MailRouter each : routers) each.kill();
         var router = new MailRouter(world, model, keys);
-        if (router.tryToOpen(token)) {
-            MailModel.Connection reader = router.readOn();
-            for (MailModel.Copy copy : model.copies())
-                if (!mischief.hasFullHost() || (copy.isPlainLetter() && !takesWeeks)) reader.checkHasSeen(copy);
-        }
+        if (router.tryToOpen(token)) router.readOn().checkHasSeenAll();
         router.kill();
         routers.forEach(MailRouter::restart);
     }
@@ -321,7 +317,7 @@ final class DrawnMailStory {
         connection.shown.forEach(router::ack);
         world.sleep(1);
         world.await("the acks", router::isIdle);
-        model.check(router.readAll(token).shown.isEmpty(), "not emptied", router.machine.name());
+        for (MailModel.Showing it : router.readAll(token).shown) model.check(false, "not emptied", it.copy().text);
         Sender.Sent last = sendByDrop("last", new Mail("", world.now()));
         sender.awaitOutcomes();
         model.check(last.outcome.equals("stored"), "the drop is shut", last.outcome);

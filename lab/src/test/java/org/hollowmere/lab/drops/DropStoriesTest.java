@@ -49,6 +49,8 @@ import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drops in virtual time, with real hosts, senders and owners. A round trip takes 0.6 to 1.2 s. */
 @org.junit.jupiter.api.Tag("slow")
@@ -370,7 +372,7 @@ class DropStoriesTest {
             sender.sendAndWait("again", drop, 0, "key");
             sender.sendAndWait("again", drop);
             world.sleep(10);
-            world.setFreeSpace(0);
+            world.fillDisks();
             owner = owner.onAnotherMachine();
             assertThat(owner.readAll()).containsExactly("first/0", "again/1");
 
@@ -411,7 +413,7 @@ class DropStoriesTest {
             sender.sendAndWait("again", drop, 0, "key");
             sender.sendAndWait("again", drop);
             sender.sendAndWait("other", drop);
-            world.setFreeSpace(0);
+            world.fillDisks();
             owner = owner.onAnotherMachine();
             assertThat(owner.readAll()).containsExactly("first/0", "again/1", "other/0");
             owner.goAway();
@@ -449,11 +451,11 @@ class DropStoriesTest {
             var sender = new Sender(world);
             sender.sendAndWait("s", drop, 0, "key");
             sender.sendAndWait("s", drop);
-            world.setFreeSpace(0);
+            world.fillDisks();
             owner = owner.onAnotherMachine();
             assertThat(owner.readAll()).containsExactly("s/0", "s/1");
             owner.goAway();
-            world.setFreeSpace(SimDisk.PLENTY);
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(SimDisk.PLENTY));
             MailStore next = anotherRun(world, owner);
             resendByAddress(world, sender, next);
             assertThat(textsIn(world, next)).containsExactly("s/0", "s/1");
@@ -487,7 +489,7 @@ class DropStoriesTest {
             var sender = new Sender(world);
             for (int i = 0; i < 2; i++) sender.sendAndWait("s", drop, 0, "key" + i);
 
-            world.setFreeSpace(0);
+            world.fillDisks();
 
             assertThat(owner.onAnotherMachine().readAll()).containsExactly("s/0", "s/1");
         });
@@ -514,8 +516,10 @@ class DropStoriesTest {
         });
     }
 
-    @Test
-    void aLateAckOfAllThatWasShownAlsoCoversTheResendOfWhatHasExpired() throws Exception {
+    /** No reader has been shown the gap, so the ack has one meaning. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateAckOfAllThatWasShownAlsoCoversTheResendOfWhatHasExpired(boolean staysConnected) throws Exception {
         tell(world -> {
             var owner = new Owner(world, world.token(QUOTA));
             var sender = new Sender(world);
@@ -525,11 +529,11 @@ class DropStoriesTest {
             sender.sendAndWait("again", owner.address(), 0, "key");
             assertThat(owner.readAll()).containsExactly("first/0", "first/1");
             var last = owner.read.getLast();
-            owner.goAway();
+            if (!staysConnected) owner.goAway();
             world.skipDays(26);
-            owner = owner.onAnotherMachine();
 
-            owner.ack(last);
+            if (staysConnected) owner.ack(last);
+            else acknowledge(world, anotherRun(world, owner), last.message());
 
             assertThat(owner.onAnotherMachine().readAll()).isEmpty();
         });
@@ -609,7 +613,7 @@ class DropStoriesTest {
             assertThat(owner.readAll()).containsExactly("s/0", "s/1");
             MailStore twin = anotherRun(world, owner);
             resendByAddress(world, sender, twin);
-            world.setFreeSpace(0);
+            world.fillDisks();
             assertThat(textsIn(world, twin)).containsExactly("s/0", "s/1");
 
             acknowledge(world, anotherRun(world, owner), owner.read.getLast().message());
@@ -627,7 +631,7 @@ class DropStoriesTest {
             DropAddress drop = owner.goAway();
             List<SimMachine> hosts = world.hosts.stream().map(it -> it.machine).toList();
             world.sleep(10);
-            hosts.subList(0, 2).forEach(it -> it.disk().setFreeSpace(0));
+            hosts.subList(0, 2).forEach(it -> it.disk().setFreeSpace(World.FULL));
             new Sender(world).sendAndWait("s", drop);
             hosts.getFirst().setPaused(true);
             StoredMessage shown = read(world, anotherRun(world, owner)).getFirst();
@@ -762,7 +766,7 @@ class DropStoriesTest {
             assertThat(owner.readAll()).containsExactly("again/0");
             rejoin.run();
             world.sleep(300);
-            if (areFull) world.setFreeSpace(0);
+            if (areFull) world.fillDisks();
 
             world.cut(owner.machine, it -> it != lone);
             rejoin = world.cut(lone, it -> it != owner.machine);

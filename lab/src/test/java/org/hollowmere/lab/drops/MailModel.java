@@ -80,11 +80,6 @@ final class MailModel {
         private List<Copy> before() {
             return stream.subList(0, stream.indexOf(this));
         }
-
-        /** Whether it needs nothing of the hosts but its own record: it is by drop, and no key is on its stream so far. */
-        boolean isPlainLetter() {
-            return expiresAt != NEVER && mail.key.isEmpty() && before().stream().allMatch(it -> it.mail.key.isEmpty());
-        }
     }
 
     record Showing(Connection connection, String stream, long seq, Copy copy, boolean gap, long at) {
@@ -206,7 +201,7 @@ final class MailModel {
             byText.values().forEach(this::checkHasSeen);
         }
 
-        void checkHasSeen(Copy copy) {
+        private void checkHasSeen(Copy copy) {
             check(
                     !isOwed(copy) || copy.mail.showings.stream().anyMatch(it -> it.connection.equals(this)),
                     "lost",

@@ -48,7 +48,7 @@ class MailboxStoriesTest {
     @Test
     void aHostThatWithholdsAParcelCannotHaveAReaderGoPastIt() throws Exception {
         tell(() -> {
-            World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+            World.Host liar = liar();
             MailRouter writer = opened();
             MailRouter.Inflow stream = streamTo(writer);
             Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != writer.machine);
@@ -84,11 +84,10 @@ class MailboxStoriesTest {
 
     private void tellOfAWithheldDetaching(boolean isPinnedElsewhere) throws Exception {
         tell(() -> {
-            World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+            World.Host liar = liar();
             liar.lies = List.of();
             var sender = new Sender(world);
-            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
-            sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, "key");
+            MailModel.Copy original = storeByDrop(sender, "key");
             MailRouter first = opened();
             liar.lies = List.of(LyingHost.Lie.FALSE_RECEIPT);
             Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine);
@@ -144,7 +143,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void aClosingThatWasRefusedIsWrittenOnceThereIsRoom() throws Exception {
+    void aFailedMessageThatOneHostHadInTimeIsShownOnceThatHostIsHeardAndNeverAfterItsAck() throws Exception {
         tell(() -> {
             MailRouter writer = opened();
             var third = world.hosts.get(2).machine;
@@ -162,7 +161,7 @@ class MailboxStoriesTest {
             rejoin.run();
             world.sleep(300);
 
-            assertThat(opened().readAll(token).shown).isEmpty();
+            assertThatOnlyTheseAreLeft("failed");
         });
     }
 
@@ -400,7 +399,6 @@ class MailboxStoriesTest {
     void anOldAckThatWaitsDoesNotComeToMeanANewStreamWithItsLabel(int secondsToTheQuestion) throws Exception {
         tell(() -> {
             MailRouter second = opened();
-            assertThat(second.readAll(token).shown).isEmpty();
             MailRouter first = opened();
             store(answerAt(first), "old answer", "");
             MailModel.Showing old = first.readAll(token).shown.getFirst();
@@ -411,6 +409,7 @@ class MailboxStoriesTest {
             second.ack(old);
             world.sleep(secondsToTheQuestion + 0.1);
             store(answerAt(second), "new answer", "");
+            second.grant(100);
             world.sleep(5);
             resume.run();
             world.sleep(30);
@@ -494,8 +493,7 @@ class MailboxStoriesTest {
             MailModel.Showing hello = sweeper.readAll(token).shown.getFirst();
             sweeper.leave();
             var sender = new Sender(world);
-            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
-            sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, "key");
+            MailModel.Copy original = storeByDrop(sender, "key");
             MailRouter twin = opened();
             MailModel.Connection reader = twin.readAll(token);
             MailRouter.Inflow stream = twin.new Inflow(sender.keys.address(Suite.crypto()), false);
@@ -658,7 +656,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void whatTwoFullHostsHaveRefusedDoesNotAppearFromTheSilentThird() throws Exception {
+    void soIsOneThatTwoFullHostsHaveRefused() throws Exception {
         tell(() -> {
             MailRouter router = opened();
             var third = world.hosts.get(2).machine;
@@ -674,7 +672,7 @@ class MailboxStoriesTest {
             world.sleep(300);
 
             store(streamTo(router), "later", "");
-            assertThat(texts(opened().readAll(token))).containsExactly("later");
+            assertThatOnlyTheseAreLeft("refused", "later");
         });
     }
 
@@ -693,7 +691,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void hostsThatRefusePinsCanBeEmptied() throws Exception {
+    void hostsWithNoRoomForMailCanBeEmptied() throws Exception {
         tell(() -> {
             MailRouter router = opened();
             MailRouter.Inflow stream = streamTo(router);
@@ -703,10 +701,8 @@ class MailboxStoriesTest {
             world.sleep(10);
 
             List<MailModel.Showing> shown = router.readAll(token).shown;
-            for (int i = 1; i <= 4; i++, world.sleep(20)) {
-                assertThat(shown).hasSize(i);
-                router.ack(shown.getLast());
-            }
+            assertThat(shown).hasSize(4);
+            for (int i = 0; i < 4; i++, world.sleep(20)) router.ack(shown.get(i));
 
             assertThat(opened().readAll(token).shown).isEmpty();
         });
@@ -731,7 +727,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void aMoveThatAFloorWasOnlyAnnouncedAboveLeavesNoSecondCopy() throws Exception {
+    void aFloorThatRisesDuringAMoveErasesNoneOfItAndLeavesNoSecondCopy() throws Exception {
         tell(() -> {
             MailRouter mover = withOneCopy();
             send(streamTo(mover), "old", "", 50_000);
@@ -744,8 +740,7 @@ class MailboxStoriesTest {
                 resume.run();
             };
             mover.open(new Placement.Hosts(token));
-            world.await("the refusal", mover::isIdle);
-            assertThat(mover.hasFile()).isTrue();
+            world.await("the move", mover::isIdle);
 
             assertThat(texts(mover.readAll(token))).containsExactly("old");
         });
@@ -836,8 +831,31 @@ class MailboxStoriesTest {
         });
     }
 
+    private void assertThatOnlyTheseAreLeft(String... expected) throws Exception {
+        MailRouter router = opened();
+        MailModel.Connection reader = router.readAll(token);
+        assertThat(texts(reader)).containsExactly(expected);
+        reader.shown.forEach(router::ack);
+        world.sleep(30);
+        assertThat(opened().readAll(token).shown).isEmpty();
+    }
+
     private MailRouter opened() throws Exception {
         return opened(new Placement.Hosts(token));
+    }
+
+    private World.Host liar() throws Exception {
+        model.excuse(MailModel.Excuse.LIAR);
+        return world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+    }
+
+    private MailModel.Copy storeByDrop(Sender sender, String key) throws Exception {
+        MailModel.Copy copy = model.onSent("s/0", new MailModel.Mail(key, world.now()));
+        model.onQueued(copy, "s", MailModel.NEVER);
+        assertThat(sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, key))
+                .isEqualTo("stored");
+        model.onStored(copy, sender.sent.getLast().until);
+        return copy;
     }
 
     private MailRouter withOneCopy() throws Exception {

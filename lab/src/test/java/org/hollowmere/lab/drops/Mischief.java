@@ -27,6 +27,8 @@ final class Mischief {
     /** The third host then has no room from the first lie to the last. */
     private final boolean hasFullHost;
 
+    private final long fullness;
+
     private final List<Runnable> cuts = new ArrayList<>();
     private boolean hasLied;
 
@@ -37,6 +39,7 @@ final class Mischief {
         hasLiar = oneIn(3) && mayLie;
         hasWrongClocks = oneIn(2) && mayErr;
         hasFullHost = oneIn(4) && hasLiar;
+        fullness = oneIn(2) ? 0 : World.FULL;
     }
 
     static Mischief none(World world, MailModel model) {
@@ -55,10 +58,6 @@ final class Mischief {
         return hasLiar;
     }
 
-    boolean hasFullHost() {
-        return hasFullHost && hasLied;
-    }
-
     /** @param clients the machines of the routers and the sender */
     void step(List<SimMachine> clients) {
         if (hasWrongClocks && oneIn(8)) setAClock(clients);
@@ -66,14 +65,14 @@ final class Mischief {
         if (oneIn(15)) lie();
         if (oneIn(12)) split(clients);
         else if (oneIn(30)) rejoin();
-        keepFull();
+        keepFull(fullness);
     }
 
     /** Every host is heard again, and the liar denies all that it has. */
     void denyAll() {
         rejoin();
         lie(new Denial(4, 0, oneIn(2)), List.of());
-        keepFull();
+        keepFull(World.FULL);
     }
 
     /** Every machine's own clock stays as wrong as it is. */
@@ -99,10 +98,10 @@ final class Mischief {
         world.hosts.getFirst().lies = lies;
     }
 
-    private void keepFull() {
-        if (!hasFullHost()) return;
+    private void keepFull(long free) {
+        if (!hasFullHost || !hasLied) return;
         model.excuse(MailModel.Excuse.FULL_DISK);
-        world.hosts.getLast().machine.disk().setFreeSpace(0);
+        world.hosts.getLast().machine.disk().setFreeSpace(free);
     }
 
     /** Each client then hears the liar and one other host. */

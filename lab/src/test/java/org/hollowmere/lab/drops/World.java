@@ -45,6 +45,9 @@ final class World {
         System.setProperty("org.slf4j.simpleLogger.log.mail", "off");
     }
 
+    /** Other files have filled the disk, but a database can use its own free pages. With no space at all, every write fails. */
+    static final long FULL = 1;
+
     @FunctionalInterface
     interface Story {
         void tell(World world) throws Exception;
@@ -256,9 +259,8 @@ final class World {
         return liar;
     }
 
-    /** As other files would. */
-    void setFreeSpace(long bytes) {
-        hosts.forEach(host -> host.machine.disk().setFreeSpace(bytes));
+    void fillDisks() {
+        hosts.forEach(host -> host.machine.disk().setFreeSpace(FULL));
     }
 
     /** Until the result is run. */

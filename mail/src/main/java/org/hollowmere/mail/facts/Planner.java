@@ -255,7 +255,8 @@ final class Planner {
                 show(part, shownAs, pick != null && !pick.isChosen());
             }
             boolean isOver = standing.isAtLeast(Standing.PROVEN);
-            if (!name.equals(shownAs) && !isOver && place != Standing.PROVEN)
+            // Where an ack has come first, a skip would undo it.
+            if (!name.equals(shownAs) && !isOver && place == Standing.UNREAD)
                 skip(new Fact.Skip.Range(part.seq(), part.seq()));
             // The ack that hides it may have had no reply, and be lost. It must then have the same name.
             if (pick != null && isPicked && standing != Standing.UNREAD) shownAs = pick.shownAs();
