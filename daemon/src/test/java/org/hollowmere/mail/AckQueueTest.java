@@ -19,7 +19,9 @@ import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.MailStore.Shown;
+import org.hollowmere.mail.facts.LetterFeed;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,7 @@ class AckQueueTest {
     @BeforeEach
     void start(@TempDir Path data) throws Exception {
         daemon = LoneRouter.start(data);
-        try (var store = new MailStore(disk.open(data.resolve("box.db"), QUOTA))) {
+        try (var store = Mail.open(disk.open(data.resolve("box.db"), QUOTA))) {
             store.store(
                     IntStream.range(0, MESSAGES)
                             .mapToObj(seq -> Mail.arrival("a", seq, "x".repeat(5_000)))
@@ -135,9 +137,9 @@ class AckQueueTest {
         daemon.loop().execute(() -> ackEachAndLeave(MESSAGES));
         unanswered.await();
 
-        List<Shown> left = Mail.read(mailbox.store());
+        List<Long> left = leftInTheFile();
         assertThat(left).isNotEmpty().hasSizeLessThan(MESSAGES - 1).hasSizeLessThanOrEqualTo(failed.get());
-        assertThat(left.getFirst().message().seq()).as("no gap").isEqualTo(MESSAGES - left.size());
+        assertThat(left.getFirst()).as("no gap").isEqualTo(MESSAGES - left.size());
     }
 
     @Test
@@ -147,7 +149,7 @@ class AckQueueTest {
         daemon.loop().execute(() -> ackEachAndLeave(MESSAGES));
         unanswered.await();
 
-        assertThat(failed).hasValue(Mail.read(mailbox.store()).size());
+        assertThat(failed).hasValue(leftInTheFile().size());
     }
 
     @Test
@@ -169,6 +171,13 @@ class AckQueueTest {
         Run.await("the message to go", () -> !Files.readString(file, ISO_8859_1).contains("unconfirmed"));
     }
 
+    private List<Long> leftInTheFile() throws StorageFailure {
+        var seqs = new ArrayList<Long>();
+        LetterFeed feed = mailbox.store().storage().letters();
+        for (List<StoredLetter> some; !(some = feed.next()).isEmpty(); ) some.forEach(it -> seqs.add(it.first()));
+        return seqs;
+    }
+
     private void ackEachAndLeave(int messages) {
         MailboxCursor cursor = mailbox.attach(new FakeReader());
         for (int seq = 0; seq < messages; seq++) {
@@ -181,7 +190,7 @@ class AckQueueTest {
     }
 
     private Mailbox open(String name, FullDisk on) throws Exception {
-        var store = new MailStore(on.open(daemon.directory().root().resolve(name + ".db"), QUOTA));
+        var store = Mail.open(on.open(daemon.directory().root().resolve(name + ".db"), QUOTA));
         stores.add(store);
         return Mail.online(daemon.loop(), daemon.directory(), name, store);
     }

@@ -669,7 +669,7 @@ class HostedMailTest extends MailStories {
         var directory = new DataDirectory(here);
         var files = new MailFiles(directory, 4 * QUOTA);
         String big = "x".repeat(QUOTA * 2 / 3);
-        try (var old = new MailStore(files.openOneCopy(files.plan("box", Placement.ONE_COPY)))) {
+        try (var old = Mail.open(files.openOneCopy(files.plan("box", Placement.ONE_COPY)))) {
             old.store(
                     List.of(
                             stored("a", 0, "read"),
@@ -708,7 +708,7 @@ class HostedMailTest extends MailStories {
                     .as("what uses the quota")
                     .isEmpty();
         }
-        try (var old = new MailStore(files.openOneCopy(plan))) {
+        try (var old = Mail.open(files.openOneCopy(plan))) {
             assertThat(Mail.texts(old)).hasSize(6);
             Mail.ack(old, Map.of("a", 0L, "b", 0L, "c", 1L), start);
             if (why.endsWith("deleted")) Mail.ack(old, Map.of("b", 1L, "c", 2L), start);

@@ -36,6 +36,7 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.upgrade.OldRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +57,7 @@ class MailStoreTest extends MailStories {
 
     @Override
     MailStorage open() throws Exception {
-        return new FileMail(disk.open(file, quota));
+        return new FileMail(disk.open(file, quota), OldRecords::upgradeFile);
     }
 
     @Override

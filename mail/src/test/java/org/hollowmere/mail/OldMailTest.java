@@ -233,7 +233,7 @@ class OldMailTest {
         }
         var files = new MailFiles(data, Mail.QUOTA);
 
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = Mail.open(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
             assertThat(Mail.texts(store))
                     .containsSubsequence("first", "", "answer to question", "answer to 7")
                     .doesNotHaveDuplicates()
@@ -260,7 +260,7 @@ class OldMailTest {
         change("UPDATE letters SET checksum = 0 WHERE seq = 3");
         var files = new MailFiles(data, Mail.QUOTA);
 
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = Mail.open(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
             store.store(List.of(again("c")), madeAt, _ -> {});
             assertThat(Mail.texts(store)).containsExactly("first", "", "answer to question", "answer to 7", "c");
         }

@@ -192,7 +192,7 @@ class RollbackTest {
     void aWholeCopyKeepsItsKeysThoughTheNewestWasTakenBack() throws Exception {
         send("first", 1_000);
         var disk = new FullDisk();
-        try (var store = new MailStore(disk.open(file, QUOTA))) {
+        try (var store = Mail.open(disk.open(file, QUOTA))) {
             disk.commitsLeft = 1;
             store.store(List.of(Mail.withKey(Mail.arrival("second", 0, ""), "second")), 1_001, _ -> {});
         }

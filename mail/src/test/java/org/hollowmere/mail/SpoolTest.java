@@ -163,7 +163,7 @@ class SpoolTest {
     }
 
     private MailStore openSlowly() throws StorageFailure {
-        return new MailStore(SpoolingStorage.open(file, QUOTA, Duration.ZERO, () -> {
+        return Mail.open(SpoolingStorage.open(file, QUOTA, Duration.ZERO, () -> {
             isChecked.join();
             return OneCopyStorage.open(file, QUOTA, false);
         }));
@@ -171,7 +171,7 @@ class SpoolTest {
 
     private List<String> textsAfterARestart() throws Exception {
         var files = new MailFiles(directory, QUOTA);
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
+        try (var store = Mail.open(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
             return Mail.texts(store);
         }
     }

@@ -22,13 +22,16 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.OneCopyStorage;
+import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
@@ -45,7 +48,11 @@ final class Mail {
     private Mail() {}
 
     static MailStore open(Path file) throws StorageFailure {
-        return new MailStore(OneCopyStorage.open(file, QUOTA, false));
+        return open(OneCopyStorage.open(file, QUOTA, false));
+    }
+
+    static MailStore open(Storage file) {
+        return new MailStore(new FileMail(file, OldRecords::upgradeFile));
     }
 
     static Mailbox online(RouterLoop loop, DataDirectory directory, String name, MailStore store) throws Exception {

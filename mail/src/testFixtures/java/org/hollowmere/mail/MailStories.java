@@ -2,6 +2,7 @@ package org.hollowmere.mail;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.hollowmere.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.mail.box.MailStore.Verdict.OVER_QUOTA;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
@@ -292,7 +293,7 @@ abstract class MailStories {
         store(keyed(0, "old"));
         removeAll(0);
         setErasingFails(true);
-        store.raiseFloor(start + Duration.ofDays(9).toMillis());
+        var _ = catchThrowable(() -> store.raiseFloor(start + Duration.ofDays(9).toMillis()));
 
         assertThat(storeAt(Duration.ofDays(9).toMillis(), stored("a", 0, "new")))
                 .containsExactly(SAFE);

@@ -100,7 +100,12 @@ class MailboxBindingTest {
     @Test
     void shortMessagesOverdrawTheCreditByAtMostTwoMebibytes() throws Exception {
         MailboxBinding reader = loop.submit(() -> bindReaderWith(1)).get();
-        var empty = new StoredMessage("a", 0, new Address(new byte[Address.SIZE]), new byte[0]);
+        var empty = new StoredMessage(
+                "a",
+                0,
+                new Address(new byte[Address.SIZE]),
+                new byte[0],
+                new StoredMessage.Posting(new byte[0], false, null, false));
 
         int shown = 0;
         while (shown < 10_000

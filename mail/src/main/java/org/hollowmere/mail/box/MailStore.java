@@ -220,11 +220,6 @@ public final class MailStore implements AutoCloseable {
         sweeper = new Sweeper(ledger);
     }
 
-    /** For a file that no earlier release has written. */
-    public MailStore(Storage file) {
-        this(new FileMail(file, (_, _) -> {}));
-    }
-
     public MailStorage storage() {
         return storage;
     }

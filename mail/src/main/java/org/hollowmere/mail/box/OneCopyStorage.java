@@ -360,7 +360,7 @@ public final class OneCopyStorage implements Storage {
 
     /** The journal of a shorter step may fit a disk that is nearly full. Few tries, since each may wait seconds for a lock. */
     private <T> void inSteps(List<T> all, Step<T> step) throws StorageFailure {
-        int size = all.size();
+        int size = Math.min(all.size(), MAX_RECORDS);
         for (int done = 0; done < all.size(); ) {
             List<T> some = all.subList(done, Math.min(all.size(), done + size));
             try {
