@@ -386,15 +386,18 @@ class HostedMailTest extends MailStories {
     void oldTombstonesGoAndAnOlderDiskStillBringsNothingBack() throws Exception {
         long longAgo = -Duration.ofDays(9).toMillis();
         network.daysAhead = -9;
-        for (int seq = 0; seq < 20; seq++) storeAt(longAgo, stored("a", seq, "read"));
-        storeAt(longAgo + 2 * HOUR, stored("b", 0, "unread"));
+        for (int seq = 0; seq < 20; seq++) storeAt(longAgo, stored(INCOMING, seq, "read"));
+        storeAt(longAgo + 2 * HOUR, stored(StreamLabels.of(2), 0, "unread"));
         awaitSameRecords();
         Path old = group.snapshot(0);
         network.daysAhead = 0;
 
-        readAndRemove("a", 19);
+        Mail.read(store);
+        Mail.ack(store, Map.of(INCOMING, 19L), start);
         awaitSameRecords();
-        // Eight floors, the closing, a used label, and the unread parcel with its note and maybe its signed list.
+        store.raiseFloor(start);
+        awaitSameRecords();
+        // Nine floors, a mark, the ack and the unread parcel.
         assertThat(group.host(1).status().records()).isLessThan(14);
 
         group.restore(0, old);
@@ -478,9 +481,9 @@ class HostedMailTest extends MailStories {
     void aCopyThatAnotherRouterHidIsNotShownAfterItsOwnReadersAck() throws Exception {
         try (var twin = new MailStore(open())) {
             twin.warmUp();
-            storeAt(MINUTE, Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "read too"));
+            store(Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "read too"));
             assertThat(texts()).hasSize(2);
-            twin.store(List.of(Mail.withKey(stored("b", 0, "read"), "key")), start + MINUTE, _ -> {});
+            twin.store(List.of(Mail.withKey(stored("b", 0, "read"), "key")), start, _ -> {});
             assertThat(Mail.texts(twin)).containsExactly("read", "read too");
         }
         reopen();
@@ -491,7 +494,7 @@ class HostedMailTest extends MailStories {
 
     @Test
     void aNewReaderIsNotShownWhatWasAcknowledgedAtAnUnnoticedRouter(@TempDir Path data) throws Exception {
-        storeAt(HOUR, stored(INCOMING, 0, "read"), stored(StreamLabels.of(2), 0, "unread"));
+        store(stored(INCOMING, 0, "read"), stored(StreamLabels.of(2), 0, "unread"));
         assertThat(texts()).hasSize(2);
         try (var twin = new MailStore(open())) {
             Mail.ack(twin, Map.of(INCOMING, 0L), start);
@@ -510,7 +513,7 @@ class HostedMailTest extends MailStories {
     void anAckFindsWhatAnotherRouterHasStoredSinceThisOneLooked() throws Exception {
         store.warmUp();
         try (var twin = new MailStore(open())) {
-            assertThat(twin.store(List.of(stored(INCOMING, 0, "read")), start + MINUTE, _ -> {}))
+            assertThat(twin.store(List.of(stored(INCOMING, 0, "read")), start, _ -> {}))
                     .containsExactly(SAFE);
         }
         Mail.ack(store, Map.of(INCOMING, 0L), start);
@@ -536,10 +539,12 @@ class HostedMailTest extends MailStories {
     @Test
     void norAfterARestart() throws Exception {
         storeAt(MINUTE, stored(1L, 0, "own"));
-        assertThat(texts()).hasSize(1);
+        MailStore.Pass asker = store.newPass(0);
+        assertThat(Mail.read(asker)).hasSize(1);
         try (var twin = new MailStore(open())) {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
+        store.acknowledge(List.of(new MailStore.Ack(asker, "1", 0)), start);
         for (int run = 0; run < 2; run++) {
             Mail.ack(store, Map.of("1", 0L), start);
             reopen();
@@ -588,7 +593,7 @@ class HostedMailTest extends MailStories {
 
         Mail.ack(store, Map.of("1", 0L), start);
 
-        assertThat(texts()).containsExactly("for the next reader");
+        assertThat(texts()).containsExactly("late", "for the next reader");
     }
 
     @Test
@@ -654,7 +659,7 @@ class HostedMailTest extends MailStories {
         assertThat(own).map(it -> it.message().label()).containsExactly(1L, 1L);
         own.forEach(pass::onShown);
 
-        Mail.ack(store, Map.of("1", 1L), start);
+        store.acknowledge(List.of(new MailStore.Ack(pass, "1", 1)), start);
 
         reopen();
         assertThat(texts()).containsExactly("for the other reader");

@@ -221,9 +221,9 @@ final class MailFiles {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
-            StorageFailure refusal =
-                    new Move(here, hosted).run(() -> freeze(plan, token)).orElse(null);
-            if (refusal != null && !isBackup) throw keepOneCopy(name, refusal);
+            var move = new Move(here, hosted);
+            StorageFailure refusal = move.run(() -> freeze(plan, token)).orElse(null);
+            if (refusal != null && !isBackup && !move.hasEnded()) throw keepOneCopy(name, refusal);
             if (refusal != null) setAside(name, refusal);
         }
         directory.markMailbox(name, false);

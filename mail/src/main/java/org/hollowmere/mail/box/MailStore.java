@@ -208,6 +208,10 @@ public final class MailStore implements AutoCloseable {
     private @Nullable LetterFeed unindexed;
 
     private volatile boolean isIndexed;
+
+    /** A reader meets the oldest letters itself, so they need not be fetched twice. */
+    private volatile boolean hasHadReader;
+
     private volatile boolean hasSweepDue;
     private volatile boolean awaitsThirdHost;
     private volatile long flooredAt;
@@ -255,13 +259,14 @@ public final class MailStore implements AutoCloseable {
             ledger.list(false);
             quota.onLoaded();
             if (!storage.isRemote()) index();
-            else meetUntil(hasErased -> !hasErased);
+            else if (!hasHadReader) meetUntil(hasErased -> !hasErased);
             return sweep(false);
         });
     }
 
     /** For the reader that connected at that time, as the {@link Inflow}s of its own streams say. It does not wait. */
     public Pass newPass(long readerCameAt) {
+        hasHadReader = true;
         return new Pass(readerCameAt);
     }
 

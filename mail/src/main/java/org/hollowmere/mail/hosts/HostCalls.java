@@ -17,6 +17,7 @@ import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.HostChannel;
+import org.hollowmere.store.client.Index;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
@@ -131,6 +132,14 @@ final class HostCalls implements AutoCloseable {
             wasSlow = e.kind() == Kind.CONGESTED;
             throw e;
         }
+    }
+
+    /** A short page of names, on the hosts' word alone. */
+    Index peekAtNames(Tag box, RecordId after) throws StorageFailure {
+        var request = new Request.Scan(NO_CREDENTIAL, box, Optional.of(after), SHORT_PAGE_BYTES, false);
+        Index index = call(wait -> shortCalls.index(request, wait), patience.multipliedBy(4));
+        confirm(index.quorum());
+        return index;
     }
 
     /** A short page, which waits for no long one. */

@@ -29,6 +29,8 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.rpc.RpcTransport;
@@ -247,6 +249,7 @@ public final class HostedMail implements MailStorage {
             entries.add(records.sealer.seal(parcel.toItem()));
             ends.add(entries.size());
         }
+        long startedAt = Platform.current().nanoTime();
         Receipts receipts = hosts.write(entries, credential.toBytes(), Duration.ofMillis(limit));
         if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isDeleted))
             receipts = hosts.writeToAll(entries, credential.toBytes(), Duration.ofMillis(limit));
@@ -257,14 +260,11 @@ public final class HostedMail implements MailStorage {
                 confirmStored(
                         entries.subList(ends.get(i), ends.get(i + 1)), receipts.between(ends.get(i), ends.get(i + 1)));
             } catch (StorageFailure e) {
-                failures.put(at, e);
+                boolean isLate = e.kind() == StorageFailure.Kind.UNAVAILABLE
+                        && Futures.hasPassed(Duration.ofMillis(limit), startedAt);
+                failures.put(at, isLate ? StorageFailure.late() : e);
             }
-            // A refusal says more than that the time is up.
-            if (Objects.requireNonNull(deadlines.get(at)).hasPassed())
-                failures.merge(
-                        at,
-                        StorageFailure.late(),
-                        (why, late) -> why.kind() == StorageFailure.Kind.UNAVAILABLE ? late : why);
+            if (Objects.requireNonNull(deadlines.get(at)).hasPassed()) failures.putIfAbsent(at, StorageFailure.late());
         }
         return failures;
     }

@@ -14,10 +14,12 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Index;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Tag;
 
 /** A mailbox's records, sealed, on a group of hosts. Nothing counts until two hosts that serve have said so. Any thread may use it. */
 public final class HostedRecords implements Records {
@@ -64,13 +66,22 @@ public final class HostedRecords implements Records {
 
     /** Of the parcels. Only an epoch that has not surely passed can matter, so this mostly lists nothing. */
     long newestEpoch() throws StorageFailure {
-        for (long newest = 0; ; ) {
-            var from = new Name(Section.PARCELS, new Position(Math.max(hosts.surelyPast() / 1000, newest + 1), 0, 0));
-            Slice slice =
-                    hosts.peek(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.of(sealer.id(from)));
-            if (slice.found().isEmpty()) return newest;
-            newest = HostedLetters.positionOf(slice.found().getLast().entry()).began();
-            if (slice.next().isEmpty()) return newest;
+        Tag box = sealer.box(Section.PARCELS);
+        for (long newest = 0, past = hosts.surelyPast(); ; ) {
+            RecordId from = sealer.id(new Name(Section.PARCELS, new Position(Math.max(past / 1000, newest + 1), 0, 0)));
+            Index index = hosts.peekAtNames(box, from);
+            if (index.versions().isEmpty()) return newest;
+            long named = MailFormat.positionOf(index.versions().lastKey()).began();
+            if (named <= newest || 1000 * named > past + HostedDrop.CLOCK_MILLIS) {
+                // A host can invent names, so it must show a parcel that no clock's error explains.
+                List<Found> shown = hosts.peek(box, HostCalls.NO_CREDENTIAL, Optional.of(from))
+                        .found();
+                if (shown.isEmpty()) return newest;
+                named = HostedLetters.positionOf(shown.getLast().entry()).began();
+            } else if (index.next().isEmpty()) {
+                return named;
+            }
+            newest = named;
         }
     }
 

@@ -55,6 +55,7 @@ public final class Move {
     private final MailStorage mail;
     private final HostedRecords hosts;
     private final Map<Position, Stage> tries = new LinkedHashMap<>();
+    private boolean hasEnded;
 
     public Move(Storage file, HostedMail to) {
         this.file = file;
@@ -63,8 +64,8 @@ public final class Move {
     }
 
     /**
-     * It can be repeated, wherever it was cut short. Returns why the hosts have refused the mail, which they will then never show, so the
-     * file can be used again. Otherwise the file can be deleted.
+     * It can be repeated, wherever it was cut short. Returns why the hosts have refused the mail, of which they then show no more than
+     * before. Otherwise the file can be deleted.
      */
     public Optional<StorageFailure> run(Freezer freezer) throws StorageFailure {
         file.forEachPage(Section.MARKS, items -> {
@@ -74,7 +75,11 @@ public final class Move {
             Stage stage = tries.get(earlier);
             if (stage == Stage.FROZEN) {
                 freezer.freeze();
-                if (end(earlier)) return Optional.empty();
+                // This file may be a copy of a frozen one, and have had mail since, so it is moved again in any case.
+                if (end(earlier)) {
+                    hasEnded = true;
+                    continue;
+                }
             }
             // This file may be a copy that was made during a move which has ended since.
             if (stage != Stage.ERASED && (stage != Stage.BEGUN || !hosts.has(Marks.endOfMove(earlier))))
@@ -101,6 +106,11 @@ public final class Move {
         freezer.freeze();
         if (!end(move)) throw StorageFailure.congested();
         return Optional.empty();
+    }
+
+    /** Whether an earlier try has ended, so that the mailbox has its hosts even if this one is refused. */
+    public boolean hasEnded() {
+        return hasEnded;
     }
 
     /** False if the hosts may no longer have its letters: it is too old, or they have had a break since. */

@@ -163,6 +163,14 @@ public final class GroupClient implements AutoCloseable {
         return slice.filter(_ -> isWhole);
     }
 
+    /** What every host names for that request, in one round trip. */
+    public Index index(Request.Scan request, Patience patience) throws InterruptedIOException {
+        Broadcast.Result<Slice.Part> result = new Broadcast<>(
+                        this, _ -> request, answer -> Slice.Part.of(answer.as(Response.Listing.class), format, request))
+                .run(patience, Broadcast.Result::quorum);
+        return Index.merge(result.values().values(), result.quorum().withoutEmptyDisks());
+    }
+
     /**
      * Lists each host's log from the cursor, and fetches some of the records that are {@code wanted}, each from one host, in
      * the highest version that any has listed. It is a few megabytes at most.
