@@ -17,6 +17,11 @@ public interface LetterFeed extends AutoCloseable {
     /** Has the next call ask the hosts for what has come since. Any thread may call it, and it does not wait. */
     void poll();
 
+    /** Whether, since this was last asked, it has seen that another router has acknowledged or moved mail. The facts should then be listed. */
+    default boolean hasMetFacts() {
+        return false;
+    }
+
     /** From now on it listens to every host. The action is run, on any thread, whenever {@link #next} may have more. */
     void follow(Runnable onNews);
 

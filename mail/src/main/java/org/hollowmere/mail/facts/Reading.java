@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.hollowmere.mail.facts.FactStore.Finding;
 import org.hollowmere.mail.facts.Planner.Obstacle;
@@ -35,8 +34,7 @@ public final class Reading implements AutoCloseable {
     /** Letters that have been fetched, and not yet been taken or set to wait. */
     private List<StoredLetter> page = List.of();
 
-    private final AtomicLong polls = new AtomicLong();
-    private long listedFor = -1;
+    private boolean mustList = true;
     private volatile boolean mustAskAgain;
     private volatile boolean isWaiting;
     private volatile boolean lacksLetter;
@@ -61,7 +59,10 @@ public final class Reading implements AutoCloseable {
             if (page.isEmpty()) page = fetchDue();
             if (page.isEmpty() && !isAtEnd) {
                 page = feed.next();
-                isAtEnd = page.isEmpty();
+                mustList = feed.hasMetFacts();
+                isAtEnd = page.isEmpty() && !mustList;
+                listIfDue();
+                if (page.isEmpty() && !isAtEnd) continue;
             }
             if (page.isEmpty() && !askAboutObstacles(now)) return List.of();
             List<Showing> showings = page.isEmpty() ? List.of() : takePage(now);
@@ -69,18 +70,15 @@ public final class Reading implements AutoCloseable {
         }
     }
 
-    /** Learns the facts that were written before the connection began, or before it was last polled. */
+    /** Learns the facts that were written before the connection began, or that the feed has met since. */
     public void listIfDue() throws StorageFailure {
-        long wanted = polls.get();
-        if (listedFor == wanted) return;
-        ledger.list(false);
-        if (listedFor >= 0) feed.poll();
-        listedFor = wanted;
+        if (mustList) ledger.list(false);
+        mustList = false;
     }
 
     /** Has the next call ask the hosts for all that has come since. Any thread may call it, as it may the next five. */
     public void poll() {
-        polls.incrementAndGet();
+        feed.poll();
         askAgain();
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
@@ -95,6 +96,10 @@ final class HostCalls implements AutoCloseable {
 
     List<Address> addresses() {
         return token.view().hosts();
+    }
+
+    boolean isDonor(Address host) {
+        return host.equals(longReads.donor());
     }
 
     long unbrokenSince() {
@@ -212,10 +217,17 @@ final class HostCalls implements AutoCloseable {
     }
 
     /** A page of each host's log, confirmed as far as it goes. With {@code ofAll}, the third host is given some time too. */
-    Page read(Selection selection, byte[] credential, Cursor after, Predicate<Listed> wanted, boolean ofAll)
+    Page read(
+            Selection selection,
+            Function<Address, Selection> part,
+            byte[] credential,
+            Cursor after,
+            Predicate<Listed> wanted,
+            boolean ofAll)
             throws StorageFailure {
         Page page = call(
-                wait -> longReads.read(selection, credential, after, wanted, ofAll ? Patience.all(wait.limit()) : wait),
+                wait -> longReads.read(
+                        selection, part, credential, after, wanted, ofAll ? Patience.all(wait.limit()) : wait),
                 patience.multipliedBy(4));
         confirm(page.answered());
         return page;

@@ -30,8 +30,10 @@ import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
 
 /** A mailbox's facts and its ballot at its hosts, for one run. It does what {@link FactStore} says of them. */
 final class HostedFacts {
@@ -41,6 +43,7 @@ final class HostedFacts {
     private final HostCalls hosts;
     private final Runnable onMoveEnded;
     private final Recent known = new Recent();
+    private final Selection selection;
     private final LogReader log;
     private final HostedUpgrade upgrade;
     private final long writer = Platform.current().random().nextLong();
@@ -67,13 +70,22 @@ final class HostedFacts {
         this.records = records;
         this.onMoveEnded = onMoveEnded;
         hosts = records.hosts;
-        var selection = Selection.of(
+        selection = Selection.of(
                 List.of(RecordType.SEALED.ordinal(), RecordType.FLOOR.ordinal()),
                 Stream.concat(FactFormat.SECTIONS.stream(), Stream.of(Section.MARKS))
                         .map(records.sealer::box)
                         .toList());
-        log = new LogReader(
-                hosts, selection.inlined(), HostCalls.NO_CREDENTIAL, it -> !known.has(it.id(), it.version()));
+        log = new LogReader(hosts, selection, HostCalls.NO_CREDENTIAL, this::isNews);
+    }
+
+    /** Those in which another router's work would show: its acks, and its moves. */
+    List<Tag> telltaleBoxes() {
+        return List.of(records.sealer.box(Section.ACKS), records.sealer.box(Section.MARKS));
+    }
+
+    /** Whether this run has neither listed nor written that record. */
+    boolean isNews(Listed fact) {
+        return !known.has(fact.id(), fact.version());
     }
 
     /** Whether readers must not be given the letter there yet. */
@@ -165,7 +177,11 @@ final class HostedFacts {
     private Quorum read(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
         while (true) {
             Set<Position> moves = moves();
-            Quorum heard = log.read(ofAll, found -> take(found, sink)).orElseThrow();
+            Quorum heard = log.read(
+                            host -> hasStarted || log.hasRead(host) ? selection : selection.inlined(),
+                            ofAll,
+                            found -> take(found, sink))
+                    .orElseThrow();
             if (!moves.equals(moves())) continue;
             if (!endedMoves.containsAll(moves)) {
                 endedMoves = moves;

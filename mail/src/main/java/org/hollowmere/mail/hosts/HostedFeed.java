@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.hollowmere.mail.box.Background;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.drop.DropFormat;
@@ -29,6 +30,7 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Selection;
 import org.jspecify.annotations.Nullable;
@@ -137,16 +139,19 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     }
 
     private final class LogRead extends Step {
-        final boolean ofAll;
-
-        LogRead(boolean ofAll) {
-            this.ofAll = ofAll;
-        }
-
+        /** A router that sleeps pays for each request and each round trip. So one host sends it the letters at once, and all three are heard. */
         @Override
         boolean run() throws StorageFailure {
-            Optional<Quorum> heard = log.read(ofAll, found -> take(found) == 0);
-            if (ofAll)
+            boolean isCall = this == poll && watch == null;
+            if (this == poll
+                    && letters.hosts.addresses().stream().filter(log::hasRead).count() < 2) hasMetFacts.set(true);
+            Optional<Quorum> heard = log.read(
+                    host -> !log.hasRead(host)
+                            ? ofLetters
+                            : isCall && letters.hosts.isDonor(host) ? ofAll.inlined() : ofAll,
+                    this == audit || isCall,
+                    page -> take(page) == 0);
+            if (this == audit)
                 hasHeardAll =
                         heard.filter(it -> it.assurance() == Assurance.ALL).isPresent();
             letters.drop.openAgainIfInDoubt();
@@ -162,39 +167,46 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
             @Nullable Entry pushed) {}
 
     private final HostedLetters letters;
-    private final Predicate<Position> isHidden;
+    private final HostedFacts facts;
     private final Consumer<HostedFeed> onClosed;
 
     /** The letters that have been given, and this run's parcels, which come from memory or not at all. */
     private final Recent met = new Recent();
 
+    private final Selection ofLetters;
+    private final Selection ofAll;
     private final LogReader log;
+    private final AtomicBoolean hasMetFacts = new AtomicBoolean();
     private final Scan parcels;
     private final Scan inDrop;
-    private final Step poll = new LogRead(false);
-    private final Step audit = new LogRead(true);
+    private final Step poll = new LogRead();
+    private final Step audit = new LogRead();
     private final Deque<StoredLetter> ready = new ArrayDeque<>();
     private final Signal changed = new Signal();
     private @Nullable StorageFailure failure;
-    private @Nullable DropWatch watch;
+    private volatile @Nullable DropWatch watch;
     private long polledAt = Platform.current().nanoTime();
     private long auditedAt = polledAt;
     private long doubtedAt = polledAt;
-    private boolean hasBegun;
     private boolean isClosed;
     private volatile Runnable onNews = () -> {};
     private volatile boolean hasHeardAll;
 
-    HostedFeed(HostedLetters letters, Predicate<Position> isHidden, Consumer<HostedFeed> onClosed) {
+    HostedFeed(HostedLetters letters, HostedFacts facts, Consumer<HostedFeed> onClosed) {
         this.letters = letters;
-        this.isHidden = isHidden;
+        this.facts = facts;
         this.onClosed = onClosed;
         parcels = new Scan(false);
         inDrop = new Scan(true);
-        var selection = Selection.of(
+        ofLetters = Selection.of(
                 List.of(RecordType.SEALED.ordinal(), DropFormat.PAID, DropFormat.FREE),
                 List.of(letters.box(false), letters.box(true)));
-        log = new LogReader(letters.hosts, selection, letters.drop.credential(), it -> isWanted(it.id(), it.version()));
+        ofAll = Selection.of(
+                ofLetters.kinds(),
+                Stream.concat(ofLetters.boxes().stream(), facts.telltaleBoxes().stream())
+                        .toList());
+        log = new LogReader(letters.hosts, ofAll, letters.drop.credential(), this::isWanted);
+        audit.isDue = true;
     }
 
     @Override
@@ -206,15 +218,13 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
                 StorageFailure why = failure;
                 failure = null;
                 if (why != null) throw why;
-                hasBegun = true;
                 parcels.startIfDue();
                 inDrop.startIfDue();
                 if (!parcels.isPending() && !inDrop.isPending()) {
                     if (!parcels.fresh.isEmpty() || !inDrop.fresh.isEmpty()) continue;
                     poll.startIfDue();
                     if (!poll.isPending()) audit.startIfDue();
-                    // Without a watch, nothing would tell the reader of what an audit finds.
-                    if (!poll.isPending() && (watch != null || !audit.isPending())) return List.of();
+                    if (!poll.isPending()) return List.of();
                 }
             }
             try {
@@ -227,12 +237,15 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     @Override
     public synchronized void poll() {
-        if (!hasBegun) return; // The scans will have all.
         poll.isDue = true;
-        audit.isDue |= watch == null;
         polledAt = Platform.current().nanoTime();
         if (watch != null) letters.drop.doubtRegistration();
         changed.raise();
+    }
+
+    @Override
+    public boolean hasMetFacts() {
+        return hasMetFacts.getAndSet(false);
     }
 
     @Override
@@ -343,7 +356,17 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     }
 
     private boolean isWanted(RecordId id, long version) {
-        return HostedLetters.isLetter(version) && !met.has(id, 0) && !isHidden.test(DropKey.positionOf(id));
+        if (!HostedLetters.isLetter(version) || met.has(id, 0)) return false;
+        if (!facts.hides(DropKey.positionOf(id))) return true;
+        hasMetFacts.set(true); // Its move may have ended.
+        return false;
+    }
+
+    private boolean isWanted(Listed line) {
+        Position at = DropKey.positionOf(line.id());
+        if (letters.id(at).equals(line.id())) return isWanted(line.id(), line.version());
+        if (facts.isNews(line)) hasMetFacts.set(true);
+        return false;
     }
 
     /** Returns how many letters it has made ready. */

@@ -170,7 +170,7 @@ public final class HostedMail implements MailStorage {
     @Override
     public LetterFeed letters() {
         drop.doubtRegistration();
-        var feed = new HostedFeed(letters, facts::hides, feeds::remove);
+        var feed = new HostedFeed(letters, facts, feeds::remove);
         synchronized (unsettled) {
             unsettled.forEach(feed::onWriting);
             feeds.add(feed);

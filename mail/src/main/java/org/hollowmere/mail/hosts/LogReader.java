@@ -1,10 +1,12 @@
 package org.hollowmere.mail.hosts;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.mail.facts.StorageFailure;
@@ -38,7 +40,6 @@ final class LogReader {
     private final Predicate<Listed> wanted;
     private final Map<Address, Place> places = new ConcurrentHashMap<>();
 
-    /** @param selection if it is inline, only the first page is, which saves a short log a round trip */
     LogReader(HostCalls hosts, Selection selection, byte[] credential, Predicate<Listed> wanted) {
         this.hosts = hosts;
         this.selection = selection;
@@ -46,15 +47,29 @@ final class LogReader {
         this.wanted = wanted;
     }
 
-    /** Reads until two hosts' logs have ended, or all three. Returns the hosts whose logs have, or empty if the sink ended it. */
-    Optional<Quorum> read(boolean ofAll, Sink sink) throws StorageFailure {
+    boolean hasRead(Address host) {
+        return places.containsKey(host);
+    }
+
+    /**
+     * Reads until two hosts' logs have ended, or all three. Returns the hosts whose logs have, or empty if the sink ended it.
+     *
+     * @param part what each host is asked for. If that is inline, only the first page is, which saves a short read a round trip.
+     */
+    Optional<Quorum> read(Function<Address, Selection> part, boolean ofAll, Sink sink) throws StorageFailure {
+        Map<Address, Selection> asked = new HashMap<>();
         long foundAt = Platform.current().nanoTime();
         for (boolean waitsForAll = ofAll; ; ) {
-            var asked = new Selection(selection.kinds(), selection.boxes(), selection.inline() && places.isEmpty());
-            Page page = hosts.read(asked, credential, new Cursor(Map.copyOf(places)), wanted, waitsForAll);
+            Page page = hosts.read(
+                    selection,
+                    host -> asked.computeIfAbsent(host, part),
+                    credential,
+                    new Cursor(Map.copyOf(places)),
+                    wanted,
+                    waitsForAll);
             boolean goesOn = sink.take(page.found());
+            asked.replaceAll((_, it) -> Selection.of(it.kinds(), it.boxes()));
             page.next().places().forEach((host, place) -> places.merge(host, place, LogReader::further));
-            if (!goesOn) return Optional.empty();
             if (!page.found().isEmpty()) foundAt = Platform.current().nanoTime();
             boolean hasTwo = page.complete().assurance().isAtLeast(Assurance.CONFIRMED);
             boolean isStuck = !page.more() || Futures.hasPassed(hasTwo ? THIRD_HOST_WITHIN : TWO_HOSTS_WITHIN, foundAt);
@@ -62,6 +77,7 @@ final class LogReader {
                 hosts.confirm(page.complete());
                 return Optional.of(page.complete());
             }
+            if (!goesOn) return Optional.empty();
             // One of the two that answer first may be holding it up.
             waitsForAll = ofAll || page.found().isEmpty();
         }

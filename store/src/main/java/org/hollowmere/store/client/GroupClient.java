@@ -92,6 +92,11 @@ public final class GroupClient implements AutoCloseable {
                 : Stream.concat(seated.stream(), firstHosts.stream()).distinct().toList();
     }
 
+    /** The host that is asked for records which the others only name. */
+    public @Nullable Address donor() {
+        return hosts().stream().filter(host -> !isSlowest(host)).findFirst().orElse(null);
+    }
+
     /** Whether a host has not answered since it last failed to. */
     public boolean isSuspected(Address host) {
         return suspected.contains(host);
@@ -139,8 +144,7 @@ public final class GroupClient implements AutoCloseable {
 
     /** The same, but empty where that would go on to ask all for bodies. */
     public Optional<Slice> scanOnce(Request.Scan request, Patience patience) throws InterruptedIOException {
-        Address donor =
-                hosts().stream().filter(host -> !isSlowest(host)).findFirst().orElse(null);
+        Address donor = donor();
         // All cannot have answered without the donor, so it gets a fixed share of the time.
         var forDonor =
                 new Patience(patience.wanted(), Assurance.ALL, patience.limit().dividedBy(4));
@@ -177,10 +181,22 @@ public final class GroupClient implements AutoCloseable {
      */
     public Page read(Selection selection, byte[] credential, Cursor after, Predicate<Listed> wanted, Patience patience)
             throws InterruptedIOException {
+        return read(selection, _ -> selection, credential, after, wanted, patience);
+    }
+
+    /** The same, where each host is asked for its own part of the selection. */
+    public Page read(
+            Selection selection,
+            Function<Address, Selection> part,
+            byte[] credential,
+            Cursor after,
+            Predicate<Listed> wanted,
+            Patience patience)
+            throws InterruptedIOException {
         if (selection.kinds().isEmpty()) throw new IllegalArgumentException("a read names its kinds");
         Broadcast.Result<Response.Listing> listings = new Broadcast<>(
                         this,
-                        host -> new Request.ListLog(credential, selection, after.at(host)),
+                        host -> new Request.ListLog(credential, part.apply(host), after.at(host)),
                         answer -> answer.as(Response.Listing.class))
                 .run(patience, Broadcast.Result::quorum);
         return new Fetch(this, format, selection, credential, listings, wanted).run(after);
