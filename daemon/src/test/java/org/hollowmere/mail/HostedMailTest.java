@@ -203,7 +203,7 @@ class HostedMailTest extends MailStories {
         group.start(1);
         group.awaitServing(0, 1, 2);
         reopen();
-        assertThat(texts()).containsExactly("confirmed");
+        assertThat(texts()).as("the one host had it in time").containsExactly("confirmed", "refused");
     }
 
     @Test
@@ -397,8 +397,8 @@ class HostedMailTest extends MailStories {
         awaitSameRecords();
         store.raiseFloor(start);
         awaitSameRecords();
-        // Nine floors, a mark, the ack and the unread parcel.
-        assertThat(group.host(1).status().records()).isLessThan(14);
+        // Fifteen floors, a mark, the ack and the unread parcel, and none of the twenty tombstones.
+        assertThat(group.host(1).status().records()).isLessThan(20);
 
         group.restore(0, old);
         group.start(0);
@@ -406,7 +406,7 @@ class HostedMailTest extends MailStories {
         awaitSameRecords();
         reopen();
         assertThat(texts()).containsExactly("unread");
-        assertThat(group.host(0).status().records()).isLessThan(14);
+        assertThat(group.host(0).status().records()).isLessThan(20);
     }
 
     @Test

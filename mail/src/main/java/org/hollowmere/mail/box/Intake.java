@@ -87,7 +87,8 @@ final class Intake {
         for (Arrival arrival : arrivals) {
             if (arrival.key().length == 0) continue;
             Key key = Key.of(MessageKey.digest(arrival.stored().from(), arrival.key()), networkTime, false);
-            Position original = ledger.originalOf(key);
+            // Until the facts are listed, that may itself be a repeat, which does not prolong its key.
+            Position original = ledger.hasListed() ? ledger.originalOf(key) : null;
             if (ledger.isDone(key)) repeats.add(arrival);
             else if (original != null)
                 originals.computeIfAbsent(original, _ -> new ArrayList<>()).add(arrival);
