@@ -78,7 +78,7 @@ final class DrawnMailStory {
         this.world = world;
         random = world.random;
         model = MailHistory.replay(handover.text("history"), world::now);
-        model.log("the upgrade");
+        model.excuse(MailModel.Excuse.UPGRADE);
         mischief = Mischief.none(world, model);
         token = Token.parse(handover.text("token"));
         drop = DropAddress.parse(handover.text("drop"));

@@ -31,12 +31,14 @@ final class MailModel {
         REFUSED
     }
 
-    /** From the first of these on, the page promises less. */
+    /** Why less is promised of some mail. */
     enum Excuse {
         /** While the honest signer is unheard, a liar can have mail repeated or renamed. */
         LIAR,
         /** A failed letter may then be shown from one host, and be gone later. */
-        FULL_DISK
+        FULL_DISK,
+        /** An earlier release gave an answer that another router had stored a label of its own, for that connection only. */
+        UPGRADE
     }
 
     /** A message with all its resends. */
@@ -123,8 +125,7 @@ final class MailModel {
             }
             if (!mayBeForgotten(mail)) {
                 check(mail.showings.stream().noneMatch(it -> it.connection.equals(this)), "shown twice", text);
-                check(again || mail.showings.stream().allMatch(it -> it.at > openedAt), "not marked again", text);
-                if (!excuses.contains(Excuse.LIAR)) checkSteady(showing);
+                if (!excuses.contains(Excuse.LIAR)) checkSteady(showing, again);
             }
             mail.showings.add(showing);
             shown.add(showing);
@@ -149,10 +150,11 @@ final class MailModel {
                     || acks.stream().anyMatch(it -> it.upTo.copy.before().contains(expired));
         }
 
-        private void checkSteady(Showing next) {
+        private void checkSteady(Showing next, boolean again) {
             Copy copy = next.copy;
             Mail mail = copy.mail;
             check(mail.acknowledgedAt > openedAt, "shown after its ack", copy.text);
+            check(again || mail.showings.stream().allMatch(it -> it.at > openedAt), "not marked again", copy.text);
             check(
                     !next.gap
                             || copy.before().stream()
@@ -161,7 +163,9 @@ final class MailModel {
                     copy.text);
             if (mail.copies.stream().anyMatch(it -> hasExpired(it) || mayBeLone(it))) return;
             for (Showing first : mail.showings) {
-                boolean isSame = first.stream.equals(next.stream) || isLabelInDoubt(copy);
+                boolean isSame = first.stream.equals(next.stream)
+                        || isLabelInDoubt(copy)
+                        || (first.at <= upgradedAt && first.isUnderRoutersLabel() && !next.isUnderRoutersLabel());
                 check(first.copy == copy && first.seq == next.seq && isSame, "renamed", copy.text);
             }
         }
@@ -253,7 +257,9 @@ final class MailModel {
                 }
             } else if (reply == Reply.REFUSED) {
                 boolean mayBeAmbiguous = usesOf(upTo.stream) > 1 || excuses.contains(Excuse.LIAR);
-                check(mayBeAmbiguous && !on.equals(upTo.connection), "refused", "the ack of " + upTo.copy.text);
+                boolean isAskers = on.equals(upTo.connection)
+                        && questions.stream().anyMatch(it -> it.asker.equals(on) && it.answers.contains(upTo.copy));
+                check(mayBeAmbiguous && !isAskers, "refused", "the ack of " + upTo.copy.text);
                 acks.remove(this);
             }
         }
@@ -326,6 +332,7 @@ final class MailModel {
     private final List<Excuse> excuses = new ArrayList<>();
     private final StringBuilder history = new StringBuilder();
     private long clock;
+    private long upgradedAt;
 
     /** @param now the true time, in Unix milliseconds */
     MailModel(LongSupplier now) {
@@ -385,6 +392,7 @@ final class MailModel {
         if (excuses.contains(excuse)) return;
         record("excuse", excuse);
         excuses.add(excuse);
+        if (excuse == Excuse.UPGRADE) upgradedAt = clock;
     }
 
     Copy copy(String text) {

@@ -47,8 +47,13 @@ class MailSearchTest {
 
     /** A story that has failed in its first part has no file. */
     private static void tellPart(long seed, boolean isFirst, Path file) throws Exception {
-        if (isFirst) World.run(seed, world -> new DrawnMailStory(world).begin().write(file));
-        else if (Files.exists(file)) end(Handover.read(Files.newInputStream(file)));
+        if (isFirst) {
+            var left = new ArrayList<Handover>();
+            World.run(seed, world -> left.add(new DrawnMailStory(world).begin()));
+            left.getFirst().write(file);
+        } else if (Files.exists(file)) {
+            end(Handover.read(Files.newInputStream(file)));
+        }
     }
 
     private static void end(Handover handover) throws Exception {

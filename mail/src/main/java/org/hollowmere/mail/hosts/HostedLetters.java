@@ -111,10 +111,12 @@ final class HostedLetters {
         long now = hosts.networkTime();
         var findings = new HashMap<Position, Finding>();
         var open = new ArrayList<Position>();
-        for (Position letter : letters.subList(0, Math.min(letters.size(), Entry.MAX_BATCH))) {
-            if (hasExpired(letter, now)) findings.put(letter, Missing.EXPIRED);
-            else open.add(letter);
-        }
+        var expired = new ArrayList<Position>();
+        for (Position letter : letters.subList(0, Math.min(letters.size(), Entry.MAX_BATCH)))
+            (hasExpired(letter, now) ? expired : open).add(letter);
+        // An erasure outlives its letter, and is all that an earlier release's ack has left.
+        Map<Position, Missing> gone = expired.isEmpty() ? Map.of() : goneAmong(expired, check(expired, false));
+        for (Position at : expired) findings.put(at, gone.get(at) == Missing.ERASED ? Missing.ERASED : Missing.EXPIRED);
         ask(open, false, findings);
         open.removeIf(it ->
                 findings.get(it) != Missing.UNHEARD || (it.isInDrop() && now - 1000 * it.began() <= SETTLED_MILLIS));
