@@ -111,7 +111,7 @@ final class Mail {
         var results = new HashMap<String, Acks.Result>();
         for (MailStore.AckResult it : store.acknowledge(all, time)) {
             if (it.failure() != null) throw it.failure();
-            results.put(all.get(results.size()).label(), it.result());
+            results.put(all.get(results.size()).request().label(), it.result());
         }
         store.sweep(true);
         return results;

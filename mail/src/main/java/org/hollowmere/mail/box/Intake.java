@@ -20,6 +20,7 @@ import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Ledger;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.node.Deadline;
 
 /** One batch of new mail on its way to the storage. */
@@ -138,17 +139,19 @@ final class Intake {
 
     /** Adds why streams have failed. A sender chooses its deadline, so one that is near must not fail the others. */
     private void write(Map<String, StorageFailure> failures) throws StorageFailure {
-        List<Fact.Label> labels = parcels.stream()
-                .filter(Parcel::hasReadersLabel)
-                .map(it -> ledger.labelFor(
-                        it.toLetter(storage.isRemote()), it.label().toString()))
-                .toList();
+        var labels = new ArrayList<Fact.Label>();
+        for (Parcel parcel : parcels) {
+            StoredLetter letter = parcel.toLetter(storage.isRemote());
+            ledger.onWriting(letter.stream(), letter.last());
+            if (parcel.hasReadersLabel())
+                labels.add(ledger.labelFor(letter, parcel.label().toString()));
+        }
         Map<Position, StorageFailure> refused = storage.append(parcels, labels, deadlines, clock.getAsLong());
         for (Parcel parcel : parcels) {
             StorageFailure failure = refused.get(parcel.position());
             if (failure != null) failures.putIfAbsent(parcel.label().toString(), failure);
         }
-        ledger.onWritten(
-                labels.stream().filter(it -> !refused.containsKey(it.letter())).toList());
+        labels.removeIf(it -> refused.containsKey(it.letter()));
+        ledger.onWritten(labels);
     }
 }

@@ -78,10 +78,14 @@ public final class MailStore implements AutoCloseable {
     /** A message for a reader. */
     public record Shown(StoredMessage message, MessageName name, boolean mayBeKnown) {}
 
-    /** The reader on that pass has everything up to {@code seq} under that label. */
-    public record Ack(Pass pass, String label, long seq) {}
+    /** The reader on that pass has everything up to {@code seq} under that label, as that stands now. */
+    public record Ack(Pass pass, Acks.Request request) {
+        public Ack(Pass pass, String label, long seq) {
+            this(pass, Acks.Request.of(pass.reading, label, seq));
+        }
+    }
 
-    /** @param failure why a file may still hold the text that it names. It is not shown again all the same. */
+    /** With a failure, a file may still hold the text that it names. That is not shown again all the same. */
     public record AckResult(Acks.Result result, @Nullable StorageFailure failure) {}
 
     public enum Verdict {
@@ -165,7 +169,7 @@ public final class MailStore implements AutoCloseable {
                 reading.close();
                 return true;
             }));
-            ended.add(given);
+            givenEarlier.addAll(given);
         }
 
         private void begin() throws StorageFailure {
@@ -175,8 +179,7 @@ public final class MailStore implements AutoCloseable {
         }
 
         private void noteGiven() {
-            for (Queue<MessageName> earlier; (earlier = ended.peek()) != null; ended.remove(earlier))
-                ledger.onGiven(List.copyOf(earlier));
+            ledger.onGiven(givenEarlier);
             reading.onGiven(given);
         }
 
@@ -199,7 +202,7 @@ public final class MailStore implements AutoCloseable {
     private final Turns indexing = new Turns();
 
     /** What the last readers were given, until the ledger has been told. */
-    private final Queue<Queue<MessageName>> ended = new ConcurrentLinkedQueue<>();
+    private final Queue<MessageName> givenEarlier = new ConcurrentLinkedQueue<>();
 
     /** What acks have named in letters that this run has not met. */
     private final Set<MessageName> unmet = ConcurrentHashMap.newKeySet();
@@ -274,13 +277,11 @@ public final class MailStore implements AutoCloseable {
     public List<AckResult> acknowledge(List<Ack> acks, long networkTime) throws StorageFailure {
         return checked(() -> {
             acks.stream().map(Ack::pass).distinct().forEach(Pass::noteGiven);
-            List<Acks.Request> requests = acks.stream()
-                    .map(it -> new Acks.Request(it.pass.reading, it.label, it.seq))
-                    .toList();
+            List<Acks.Request> requests = acks.stream().map(it -> it.request).toList();
             if (!ledger.hasListed() && !storage.isRemote()) ledger.list(false);
             if (!storage.isRemote() && !Acks.areOfWhatWasGiven(ledger, requests)) index();
             long keysBefore = quota.records();
-            Acks.Outcome outcome = Acks.write(ledger, requests, own.writer(), storage.timeOr(networkTime));
+            Acks.Outcome outcome = Acks.write(ledger, requests, storage.timeOr(networkTime));
             if (storage.isRemote()) {
                 if (unmet.size() <= MAX_UNMET) unmet.addAll(outcome.unmet());
                 hasSweepDue = true;

@@ -1,8 +1,12 @@
 package org.hollowmere.mail.facts;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.hollowmere.core.time.NetworkTime;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +15,31 @@ public final class Acks {
     /** By which two routers' clocks may differ. */
     public static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
 
-    /** The application on that connection has everything up to {@code seq} under that label. */
-    public record Request(Reading connection, String label, long seq) {}
+    /**
+     * The application on that connection has everything up to {@code seq} under that label.
+     *
+     * @param stream null unless the connection knew what the label meant when the ack came
+     * @param isCarried whether another connection chose the label
+     */
+    public record Request(
+            Reading connection,
+            String label,
+            long seq,
+            @Nullable Long stream,
+            boolean isCarried) {
+        public static Request of(Reading connection, String label, long seq) {
+            if (StreamLabels.isRouters(label))
+                return new Request(connection, label, seq, StreamLabels.numberOf(label), false);
+            Labels.Meaning meaning = connection.labels().meaningOf(label);
+            return meaning == null
+                    ? new Request(connection, label, seq, null, true)
+                    : new Request(connection, label, seq, meaning.stream(), !meaning.isOwn());
+        }
+
+        private boolean isOfWhatWasGiven() {
+            return stream != null && seq <= connection.progress().givenUpTo(stream);
+        }
+    }
 
     public enum Result {
         DONE,
@@ -23,120 +50,130 @@ public final class Acks {
     }
 
     /**
+     * A result for each request.
+     *
      * @param letters for each, the letter that has its message, if it has been met
      * @param unmet what they name in letters that this run has not met, whose room is freed once it does
      */
     public record Outcome(List<Result> results, List<@Nullable Position> letters, List<MessageName> unmet) {}
 
+    /** @param entry null unless it is to be written */
+    private record Resolved(
+            Result result,
+            Fact.Ack.@Nullable Entry entry,
+            @Nullable Position letter) {
+        Resolved(Result result) {
+            this(result, null, null);
+        }
+    }
+
     private final Facts facts;
     private final boolean isOneCopy;
-    private final long writer;
+    private final boolean knowsAllLabels;
     private final long now;
-    private final List<Fact.Ack.Entry> entries = new ArrayList<>();
     private final List<Key> done = new ArrayList<>();
-    private final List<Fact> labels = new ArrayList<>();
-    private final List<@Nullable Position> letters = new ArrayList<>();
+    private final Set<Fact> labels = new LinkedHashSet<>();
     private final List<MessageName> unmet = new ArrayList<>();
+
+    /** How far each connection's streams have had their keys looked at. */
+    private final Map<List<Object>, Long> settled = new HashMap<>();
+
     private final List<Runnable> onceWritten = new ArrayList<>();
 
-    private Acks(Facts facts, boolean isOneCopy, long writer, long now) {
+    private Acks(Facts facts, boolean isOneCopy, boolean knowsAllLabels, long now) {
         this.facts = facts;
         this.isOneCopy = isOneCopy;
-        this.writer = writer;
+        this.knowsAllLabels = knowsAllLabels;
         this.now = now;
     }
 
-    /**
-     * It takes one round trip. A label that another connection chose takes one more before it.
-     *
-     * @param writer of this run's own parcels
-     */
-    public static Outcome write(Ledger ledger, List<Request> requests, long writer, long now) throws StorageFailure {
-        if (requests.stream().anyMatch(Acks::hasOthersLabel)) ledger.list(false);
-        Acks acks = ledger.think(facts -> new Acks(facts, ledger.isOneCopy(), writer, now));
-        List<Result> results =
-                ledger.think(_ -> requests.stream().map(acks::add).toList());
+    /** It takes one round trip. A label that another connection chose takes one more before it. */
+    public static Outcome write(Ledger ledger, List<Request> requests, long now) throws StorageFailure {
+        boolean knowsAllLabels = requests.stream().anyMatch(Request::isCarried) && ledger.list(ledger.hearsAll());
+        Acks acks = ledger.think(facts -> new Acks(facts, ledger.isOneCopy(), knowsAllLabels, now));
+        List<Resolved> resolved =
+                requests.stream().map(it -> ledger.think(_ -> acks.resolve(it))).toList();
         var all = new ArrayList<>(acks.labels);
-        all.addAll(Sweeper.asFacts(acks.entries, acks.done));
+        all.addAll(Sweeper.asFacts(
+                resolved.stream().flatMap(it -> Stream.ofNullable(it.entry)).toList(), acks.done));
         ledger.write(all);
-        ledger.change(_ -> acks.onceWritten.forEach(Runnable::run));
-        return new Outcome(results, acks.letters, acks.unmet);
+        return ledger.think(facts -> {
+            acks.onceWritten.forEach(Runnable::run);
+            // This run may have stored an answer under the same label meanwhile.
+            List<Result> results = resolved.stream()
+                    .map(it -> it.entry == null || facts.labels().allows(it.entry) ? it.result : Result.AMBIGUOUS)
+                    .toList();
+            var letters = new ArrayList<@Nullable Position>();
+            resolved.forEach(it -> letters.add(it.letter));
+            return new Outcome(results, letters, acks.unmet);
+        });
     }
 
     /** Whether each names a message that its own connection has been given. */
     public static boolean areOfWhatWasGiven(Ledger ledger, List<Request> requests) {
-        return ledger.think(_ -> requests.stream().allMatch(it -> {
-            Labels.Meaning meaning = it.connection.labels().meaningOf(it.label);
-            Long stream = meaning == null ? null : meaning.stream();
-            if (StreamLabels.isRouters(it.label)) stream = StreamLabels.numberOf(it.label);
-            return stream != null && it.seq <= it.connection.progress().givenUpTo(stream);
-        }));
+        return ledger.think(_ -> requests.stream().allMatch(Request::isOfWhatWasGiven));
     }
 
-    private static boolean hasOthersLabel(Request request) {
-        Labels.Meaning meaning = request.connection.labels().meaningOf(request.label);
-        return !StreamLabels.isRouters(request.label) && (meaning == null || !meaning.isOwn());
-    }
-
-    private Result add(Request request) {
-        letters.add(null);
+    private Resolved resolve(Request request) {
         Progress progress = request.connection.progress();
         if (StreamLabels.isRouters(request.label))
-            return add(progress, StreamLabels.numberOf(request.label), request.seq, null);
-        Labels.Meaning meaning = request.connection.labels().meaningOf(request.label);
-        Long stream = meaning == null ? null : meaning.stream();
-        if (meaning != null && meaning.isOwn()) {
-            // Beyond what it has been given, this can only be an old ack, of another stream.
-            if (stream == null) return Result.NOTHING;
-            Result result = add(progress, stream, Math.min(request.seq, progress.givenUpTo(stream)), null);
-            if (result == Result.DONE) renew(request.label, stream, request.seq);
-            return result;
+            return resolve(progress, StreamLabels.numberOf(request.label), request.seq, 0);
+        long label = LabelUses.numberOf(request.label);
+        Set<Long> users = facts.labels().usersOf(label);
+        if (request.stream != null) users.add(request.stream);
+        Resolved resolved;
+        if (request.isCarried) {
+            if (users.size() != 1) return new Resolved(users.isEmpty() ? Result.NOTHING : Result.AMBIGUOUS);
+            resolved = resolve(progress, users.iterator().next(), request.seq, knowsAllLabels ? 0 : label);
+        } else if (!request.isOfWhatWasGiven() && users.stream().anyMatch(it -> !it.equals(request.stream))) {
+            return new Resolved(Result.AMBIGUOUS); // It can only be an old ack, of another stream.
+        } else if (request.stream == null) {
+            return new Resolved(Result.NOTHING);
+        } else {
+            resolved = resolve(progress, request.stream, Math.min(request.seq, progress.givenUpTo(request.stream)), 0);
         }
-        Set<Long> users = facts.labels().usersOf(LabelUses.numberOf(request.label));
-        if (stream != null) users.add(stream);
-        if (users.size() != 1) return users.isEmpty() ? Result.NOTHING : Result.AMBIGUOUS;
-        long only = users.iterator().next();
-        Result result = add(progress, only, request.seq, isOneCopy ? null : request.label);
-        if (result == Result.DONE) renew(request.label, only, request.seq);
-        return result;
+        if (resolved.entry != null) renew(request.label, resolved.entry);
+        return resolved;
     }
 
-    /** @param label on which the ack depends, since a host may hide that another stream has had it */
-    private Result add(Progress progress, long stream, long wanted, @Nullable String label) {
+    /** @param label 0, or the one on which the ack depends, since a host may hide that another stream has had it */
+    private Resolved resolve(Progress progress, long stream, long wanted, long label) {
         long given = progress.givenUpTo(stream);
         long seq = wanted <= given ? wanted : Math.min(wanted, mostShown(stream, wanted));
-        if (seq < 0) return Result.NOTHING;
+        if (seq < 0) return new Resolved(Result.NOTHING);
         var name = new MessageName(stream, seq);
         Inventory.Header letter = facts.inventory().letterReaching(name);
-        if (letter != null) letters.set(letters.size() - 1, letter.position());
-        boolean isOld = facts.standingOf(name, 0) != Standing.UNREAD;
-        if (letter == null && seq > given && !isOld) unmet.add(name);
+        if (letter == null && seq > given && facts.standingOf(name, 0) == Standing.UNREAD) unmet.add(name);
 
         // An ack of a message that is not known to exist must not reach mail that comes later.
+        boolean exists =
+                letter != null || seq <= Math.max(given, facts.inventory().writtenUpTo(stream));
         long sentBy = Math.max(now + CLOCK_MILLIS, letter == null ? 0 : letter.sentAt());
-        if (label == null && (letter != null || seq <= given)) sentBy = Long.MAX_VALUE;
-        var entry = new Fact.Ack.Entry(stream, seq, sentBy, true, label == null ? 0 : LabelUses.numberOf(label));
-        if (!facts.labels().allows(entry)) return Result.AMBIGUOUS;
-        entries.add(entry);
-        if (label == null) settleKeys(progress, new MessageName(stream, Math.min(seq, given)), seq);
-        return Result.DONE;
+        var entry = new Fact.Ack.Entry(stream, seq, exists && label == 0 ? Long.MAX_VALUE : sentBy, true, label);
+        if (!facts.labels().allows(entry)) return new Resolved(Result.AMBIGUOUS);
+        if (label == 0) settleKeys(progress, new MessageName(stream, Math.min(seq, given)), seq);
+        return new Resolved(Result.DONE, entry, letter == null ? null : letter.position());
     }
 
     /** No reader has been shown more of that stream. That is known of a file's streams, and of the ones that this run stores. */
     private long mostShown(long stream, long wanted) {
-        Inventory.Header last = facts.inventory().letterReaching(new MessageName(stream, wanted));
-        boolean exists = last != null;
-        if (!exists) for (Inventory.Header it : facts.inventory().letters(stream, 0)) last = it;
-        long given = facts.inventory().givenUpTo(stream);
-        if (last == null) return isOneCopy ? Math.max(given, facts.inventory().highestAck(stream)) : Long.MAX_VALUE;
-        boolean isOwn = last.position().writer() == writer;
-        if (isOneCopy) return isOwn ? given : last.last();
-        return isOwn && !exists && !facts.named(stream, wanted).iterator().hasNext() ? given : Long.MAX_VALUE;
+        Inventory inventory = facts.inventory();
+        long written = inventory.writtenUpTo(stream);
+        // Another router may have shown what this run has stored, but no application was shown a message that does not
+        // exist.
+        if (written >= 0) return isOneCopy || wanted > written ? inventory.givenUpTo(stream) : written;
+        if (!isOneCopy || inventory.letterReaching(new MessageName(stream, wanted)) != null) return wanted;
+        long last = Math.max(inventory.givenUpTo(stream), inventory.highestAck(stream));
+        for (Inventory.Header it : inventory.letters(stream, last)) last = it.last();
+        return last;
     }
 
     /** No earlier reader can have skipped a message that was both sent and shown during this connection. */
     private void settleKeys(Progress progress, MessageName given, long exactly) {
-        for (Progress.Shown it : progress.unacknowledged().with(given.stream())) {
+        List<Object> which = List.of(progress, given.stream());
+        long before = settled.getOrDefault(which, -1L);
+        settled.put(which, Math.max(before, given.seq()));
+        for (Progress.Shown it : progress.unacknowledged().from(given.stream(), before + 1)) {
             if (it.name().seq() > given.seq()) break;
             if (it.isNew() || it.name().seq() == exactly) done.add(it.key());
             onceWritten.add(() -> progress.unacknowledged().remove(it));
@@ -144,11 +181,10 @@ public final class Acks {
     }
 
     /** The ack may be sent again for a week, so no other stream may take its label until then. */
-    private void renew(String label, long stream, long seq) {
-        Inventory.Header letter = facts.inventory().letterReaching(new MessageName(stream, 0));
-        if (letter == null || facts.labels().hasUse(LabelUses.numberOf(label), stream, now, false)) return;
-        var use = new Fact.Label(
-                letter.position(), label, stream, Math.min(seq, letter.last()), LabelUses.periodOf(now), List.of());
-        if (!labels.contains(use)) labels.add(use);
+    private void renew(String label, Fact.Ack.Entry ack) {
+        Inventory.Header letter = facts.inventory().letterReaching(new MessageName(ack.stream(), 0));
+        if (letter == null || facts.labels().hasUse(LabelUses.numberOf(label), ack.stream(), now, false)) return;
+        labels.add(new Fact.Label(
+                letter.position(), label, ack.stream(), letter.last(), LabelUses.periodOf(now), List.of()));
     }
 }

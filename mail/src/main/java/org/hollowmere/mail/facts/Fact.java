@@ -34,7 +34,7 @@ public sealed interface Fact {
      *
      * @param label as text
      * @param last the letter's last {@code seq}
-     * @param at the network's time, rounded down to 12 hours, at which it was stored or shown
+     * @param at the network's time at which it was stored, or that at which it was shown, rounded down to 12 hours
      * @param after the acks {@linkplain Ack.Entry#label under this label} that had been made before
      */
     record Label(Position letter, String label, long stream, long last, long at, List<MessageName> after)

@@ -27,6 +27,9 @@ final class Inventory {
     /** For each stream, how far the readers of this run have been given it. */
     private final Table<MessageName> given;
 
+    /** For each stream that this run stores, how far it has tried to. */
+    private final Table<MessageName> written;
+
     /** For each stream, its highest ack. */
     private final Table<MessageName> acked;
 
@@ -46,6 +49,7 @@ final class Inventory {
         due = space.names();
         deferred = space.names();
         given = space.names();
+        written = space.names();
         acked = space.names();
     }
 
@@ -120,6 +124,15 @@ final class Inventory {
 
     long givenUpTo(long stream) {
         return seqOf(given, stream);
+    }
+
+    void onWriting(MessageName last) {
+        written.replace(last, last.stream());
+    }
+
+    /** Or -1, of a stream that this run does not store. */
+    long writtenUpTo(long stream) {
+        return seqOf(written, stream);
     }
 
     /** Whether or not that ack counts. */

@@ -15,7 +15,7 @@ public record Key(long high, long low, long sentAt, boolean isInDrop) {
     /** A letter in the drop can be read for 31 days, and its sender may repeat it for as long. */
     public static final long LIFE_IN_DROP_MILLIS = Duration.ofDays(32).toMillis();
 
-    /** @param digest of 16 bytes */
+    /** From a digest of 16 bytes. */
     public static Key of(byte[] digest, long sentAt, boolean isInDrop) {
         return new Key(Bytes.i64(digest, 0), Bytes.i64(digest, Long.BYTES), sentAt, isInDrop);
     }

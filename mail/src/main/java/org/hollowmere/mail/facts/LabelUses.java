@@ -87,7 +87,8 @@ final class LabelUses {
     boolean allows(Fact.Ack.Entry ack) {
         if (ack.label() == 0) return true;
         for (Use use : uses.with(ack.label())) {
-            boolean isRival = use.stream != ack.stream() && Math.abs(use.at - ack.sentBy()) <= LIFE_MILLIS;
+            boolean isRival =
+                    use.stream != ack.stream() && use.at <= ack.sentBy() && use.at + LIFE_MILLIS >= ack.sentBy();
             if (isRival && !cameAfter(use, ack)) return false;
         }
         return true;

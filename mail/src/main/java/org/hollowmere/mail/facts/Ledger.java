@@ -2,6 +2,7 @@ package org.hollowmere.mail.facts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -23,6 +24,7 @@ public final class Ledger {
     private final RandomGenerator random;
     private final Consumer<List<Key>> onDone;
     private volatile boolean hasListed;
+    private volatile boolean hearsAll = true;
 
     /** 0 unless two hosts have promised it to this run, and none has told of a higher one since. */
     private long ballot;
@@ -48,6 +50,7 @@ public final class Ledger {
         boolean isOfAll = store.list(ofAll, fact -> learn(List.of(fact), isOneCopy));
         change(it -> it.onListed(beganAt, isOfAll));
         hasListed = true;
+        if (ofAll || isOfAll) hearsAll = isOfAll;
         return isOfAll;
     }
 
@@ -60,7 +63,7 @@ public final class Ledger {
         return think(it -> {
             if (!it.inventory().add(letter)) return List.of();
             Object label = letter.label();
-            if (label != null) it.learn(labelOf(letter, label.toString(), letter.sentAt(), List.of()), false);
+            if (label != null) it.learn(labelOf(letter, label.toString(), letter.sentAt()), false);
             boolean mayBeSpent = letter.first() <= it.inventory().highestAck(letter.stream());
             for (StoredLetter.Part part : letter.messages())
                 mayBeSpent = mayBeSpent || (part.key() != null && it.doneAs(part.key(), false) != null);
@@ -69,17 +72,23 @@ public final class Ledger {
         });
     }
 
-    /** The fact that must be stored with a new parcel of a stream that a reader has opened. */
+    /** The fact that must be stored with a new parcel of a stream that a reader has opened. This run's acks heed it from now on. */
     public Fact.Label labelFor(StoredLetter letter, String label) {
-        long number = LabelUses.numberOf(label);
-        var after = new ArrayList<MessageName>();
-        change(it -> {
-            for (long other : it.labels().usersOf(number)) {
+        return think(it -> {
+            var after = new ArrayList<MessageName>();
+            for (long other : it.labels().usersOf(LabelUses.numberOf(label))) {
                 Fact.Ack.Entry ack = other == letter.stream() ? null : it.unprovenAck(other, 0);
                 if (ack != null) after.add(new MessageName(other, ack.seq()));
             }
+            var use = new Fact.Label(letter.position(), label, letter.stream(), letter.last(), letter.sentAt(), after);
+            it.learn(use, false);
+            return use;
         });
-        return labelOf(letter, label, letter.sentAt(), after);
+    }
+
+    /** This run is about to write that letter. Another router may show it whatever this one hears. */
+    public void onWriting(long stream, long last) {
+        change(it -> it.inventory().onWriting(new MessageName(stream, last)));
     }
 
     /** These are on two hosts. */
@@ -87,9 +96,10 @@ public final class Ledger {
         learn(written, true);
     }
 
-    /** A connection that has ended had given these to its application. */
-    public void onGiven(List<MessageName> names) {
-        change(it -> names.forEach(it.inventory()::onGiven));
+    /** Connections that have ended had given these to their applications. It empties the queue. */
+    public synchronized void onGiven(Queue<MessageName> names) {
+        for (MessageName name; (name = names.poll()) != null; )
+            facts.inventory().onGiven(name);
     }
 
     /** Whether it has met that message's letter, or a later one of its stream. */
@@ -120,9 +130,13 @@ public final class Ledger {
         return think(it -> it.labels().unread(last -> it.standingOf(last, 0) != Standing.UNREAD, limit));
     }
 
-    static Fact.Label labelOf(StoredLetter letter, String label, long time, List<MessageName> after) {
-        return new Fact.Label(
-                letter.position(), label, letter.stream(), letter.last(), LabelUses.periodOf(time), after);
+    static Fact.Label labelOf(StoredLetter letter, String label, long time) {
+        return new Fact.Label(letter.position(), label, letter.stream(), letter.last(), time, List.of());
+    }
+
+    /** Whether the third host answered when it was last waited for. */
+    boolean hearsAll() {
+        return hearsAll;
     }
 
     FactStore store() {

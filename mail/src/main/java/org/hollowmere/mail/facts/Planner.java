@@ -29,6 +29,8 @@ final class Planner {
         StoredLetter letter();
 
         /**
+         * The connection goes through it.
+         *
          * @param pick it must be chosen first
          * @param label it must be written first
          * @param skip it must be written after the picks are chosen, and before anything behind it is shown
@@ -329,7 +331,7 @@ final class Planner {
             if (hasReadersLabel()) {
                 String text = String.valueOf(label);
                 if (!facts.labels().hasUse(LabelUses.numberOf(text), letter.stream(), now, true))
-                    use = Ledger.labelOf(letter, text, now, List.of());
+                    use = Ledger.labelOf(letter, text, LabelUses.periodOf(now));
             }
             return new Step.Take(
                     letter,
