@@ -1,6 +1,7 @@
 /*
  * One stream's two letters to a drop, sent without waiting, and an owner whose runs follow each other with nothing but the keys.
- * The code is mail.hosts.DropWalk and LetterFates, and mail.send.DropStream. A scan or an ack reaches hosts one at a time, hosts
+ * The code is mail.facts.Planner, mail.hosts.HostedLetters and mail.send.DropStream. Here an ack and its erasure are one record.
+ * A scan or an ack reaches hosts one at a time, hosts
  * copy from each other whenever they like, and a push may be arbitrarily late. It takes one host's push, where the code waits for two.
  * Host 0 may be a liar, which says anything, but cannot
  * make a letter or an erasure. Disks that go back are seats.pml's business. Expiry, keys and acks of a part of a letter are left out.

@@ -1,0 +1,150 @@
+"""A mailbox's records, and all that a router concludes from those it has met. The code is mail.facts.Facts."""
+
+from __future__ import annotations
+
+import collections
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import rules
+
+Id = tuple[Any, ...]
+Record = tuple[tuple[int, ...], Any]
+Store = dict[Id, Record]
+Key = str | None
+
+
+ERASED, EXPIRY, RESEND_DAYS = (10**9, 0), 31, 30
+CLOCK_ERROR = 10  # In ticks, of which a story has about a hundred.
+DAYS_BEHIND_FLOOR = {"letter": 0, "ack": 8, "done": 32, "pick": 32, "skip": 32, "label": 32}
+IN = "in its stream"  # How a pick shows a copy. Otherwise it has the label under which that is shown alone, or None.
+
+
+class Letter(NamedTuple):
+    id: tuple  # ("letter", day, serial)
+    stream: str
+    first: int
+    keys: tuple  # None for a message without one
+    previous: tuple | None
+    by_drop: bool
+    label: str | None  # a reader's own
+    asker: int | None
+    move: int | None = None
+
+    def messages(self) -> Iterable[tuple[int, Key]]:
+        return enumerate(self.keys, self.first)
+
+    @property
+    def last(self) -> int:
+        return self.first + len(self.keys) - 1
+
+
+# A store maps an id to (version, body). An id is (kind, day, ...).
+#   ballot  version: the ballot
+#   pick    version: (ballot, count).  body: (letter id, stream, by drop, ((seq, key, IN | a label | None), ...))
+#   skip    body: ((stream, first seq, last seq), ...)
+#   label   body: (label, stream, the acks under that label that came before it, its time)
+#   ack     body: (stream, seq, whether it is exact, None or the reader's label on which it depends and its time)
+#   done    body: the keys
+#   moved   body: the day of its letters
+#   floor   version: a day
+NEVER = 10**9
+BALLOT, FLOOR, V0 = ("ballot", NEVER), ("floor", NEVER), (0, 0)
+
+
+def floor_of(store: Store) -> int:
+    return store[FLOOR][0][0] if FLOOR in store else 0
+
+
+def is_below(rid: Id, floor: int) -> bool:
+    return rid[1] < floor - (0 if rules.mutation == "FACTS_GO_WITH_MAIL" else DAYS_BEHIND_FLOOR.get(rid[0], 0))
+
+
+def merge(store: Store, rid: Id, record: Record) -> None:
+    if is_below(rid, floor_of(store)) or (rid in store and store[rid][0] >= record[0]):
+        return
+    store[rid] = record
+    if rid == FLOOR:
+        for old in [it for it in store if is_below(it, record[0][0])]:
+            del store[old]
+
+
+class Facts:
+    """All that a router concludes is this function of the records that it has met."""
+
+    def __init__(self, store: Store, today: int) -> None:
+        self.today, self.floor = today, floor_of(store)
+        self.acked, self.exact, self.done = collections.defaultdict(lambda: -1), set(), set()
+        self.skips, self.top, self.copies, self.letters = set(), {}, {}, {}
+        self.users = collections.defaultdict(set)
+        self.erased = {rid for rid, (version, _) in store.items() if version == ERASED}
+        acks, self.after, self.uses = set(), set(), set()
+        for rid, (version, body) in store.items():
+            if rid[0] == "ack":
+                acks.add(body)
+            elif rid[0] == "done":
+                self.done.update(body)
+            elif rid[0] == "skip":
+                self.skips |= {(stream, seq) for stream, first, last in body for seq in range(first, last + 1)}
+            elif rid[0] == "pick":
+                letter, stream, by_drop, entries = body
+                for seq, key, how in entries:
+                    self.copies[stream, seq] = key
+                    if how not in (IN, None):
+                        self.copies[how, 0] = key
+                    if how and (key not in self.top or version > self.top[key][0]):
+                        self.top[key] = (version, how, stream, seq, letter, by_drop)
+            elif rid[0] == "label":
+                self.users[body[0]].add(body[1])
+                self.uses.add((body[0], body[1], body[3]))
+                self.after |= {(body[1], stream, seq) for stream, last in body[2] for seq in range(last + 1)}
+            elif rid[0] == "letter" and body and not self.has_expired(rid, body.by_drop):
+                if not body.move or ("moved", NEVER, body.move) in store or rules.mutation == "MOVE_SHOWS_AT_ONCE":
+                    self.letters[rid] = body
+        # Rule 7. An ack under a reader's label counts only while no other stream is known to have had that before it.
+        self.final, self.unproven = collections.defaultdict(lambda: -1), set()
+        for stream, seq, is_exact, condition in acks:
+            if condition is None:
+                self.final[stream] = max(self.final[stream], seq)
+                self.exact |= {(stream, seq)} if is_exact else set()
+            elif not self.allows(stream, seq, condition):
+                continue
+            elif (stream, seq, is_exact, None) not in acks:
+                self.unproven.add((stream, seq, is_exact, condition))
+            self.acked[stream] = max(self.acked[stream], seq)
+        hidden = {key for stream, seq, _, _ in self.unproven if (key := self.copies.get((stream, seq)))}
+        # Rule 5. An ack names its own message, and those before it that nobody has skipped.
+        self.sure = self.done | {key for copy, key in self.copies.items() if copy in self.exact}
+        self.named = (
+            self.sure
+            | hidden
+            | {key for copy, key in self.copies.items() if copy[1] <= self.acked[copy[0]] and copy not in self.skips}
+        )
+
+    def allows(self, stream: str, seq: int, condition: tuple[str, int]) -> bool:
+        label, made_by = condition
+        rivals = {user for it, user, at in self.uses if it == label and user != stream and at <= made_by}
+        return all((rival, stream, seq) in self.after for rival in rivals)
+
+    def has_expired(self, letter_id: Id, by_drop: bool) -> bool:
+        return by_drop and letter_id[1] + EXPIRY <= self.today
+
+    def may_erase(self, letter: Letter) -> bool:
+        """Rule 6. Nothing else erases confirmed mail but its expiry."""
+        is_acked = letter.last <= self.final[letter.stream]
+        if rules.mutation == "ERASE_OUT_OF_ORDER" and not is_acked:
+            is_acked = all(letter.keys)
+        return is_acked and all(key in self.done for key in letter.keys if key)
+
+    def start_of(self, letter: Letter, acked: dict[str, int]) -> int:
+        """The first seq of its stream that no ack has reached. Mail by address goes below the floor only once
+        acknowledged.
+        """
+        is_old = not letter.previous or (not letter.by_drop and letter.previous[1] < self.floor)
+        return max(acked[letter.stream] + 1, letter.first if is_old or letter.previous in self.erased else 0)
+
+    def has_only_spent_repeats(self, letter: Letter) -> bool:
+        at = self.start_of(letter, self.final)
+        return letter.first <= at <= letter.last and all(
+            key in self.done for seq, key in letter.messages() if seq >= at
+        )

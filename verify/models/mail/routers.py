@@ -1,0 +1,381 @@
+"""What routers do. The rules are those of docs/protocol/mail.md, and the code is in mail.facts."""
+
+from __future__ import annotations
+
+import collections
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+import rules
+from hosts import Client, Pause, Place, Task, Unavailable
+from records import BALLOT, CLOCK_ERROR, ERASED, FLOOR, IN, NEVER, V0, Facts, Key, Letter
+from rules import stats
+
+if TYPE_CHECKING:
+    from world import World
+
+
+class Reader(Client):
+    """One connection. `shown` and the like are its memory, and end with it."""
+
+    def __init__(self, world: World, place: Place) -> None:
+        super().__init__(world, place)
+        self.number, self.opened = world.tick(), False
+        self.ballot, self.picks, self.checked = None, 0, set()
+        self.next, self.gap, self.taken = collections.defaultdict(int), set(), set()
+        self.shown_keys, self.shown, self.labels, self.asked = set(), [], {}, {}
+        self.credit, self.is_idle = 0, False
+        self.is_held_up, self.has_unproven_ack, self.proven = False, False, set()
+
+    def run(self) -> Task[None]:
+        yield from self.read_facts()
+        self.opened = True
+        while True:
+            try:
+                if not (yield from self.step(frozenset())):
+                    # Rule 3. Absence counts only if the letters were listed after the pick was met, and the facts after
+                    # them.
+                    overdue, began = frozenset(self.facts.top.values()) | {"gaps"}, self.w.day
+                    yield from self.call(kinds=("letter",))
+                    yield from self.read_facts()
+                    if rules.mutation != "TWO_HOSTS_ONLY":
+                        for host in self.w.hosts:  # Rule 2
+                            try:
+                                yield from self.call(
+                                    kinds=("letter", "ack", "done", "skip", "label"), need=1, only=host
+                                )
+                            except Unavailable:
+                                pass
+                    # First the picks whose letters are gone, and only then those that wait for each other.
+                    gone = frozenset(it for it in overdue if it == "gaps" or it[4] not in self.facts.letters)
+                    for stage in (frozenset(), overdue if rules.mutation == "GIVE_UP_IN_ANY_ORDER" else gone, overdue):
+                        self.is_idle = began == self.w.day and not (yield from self.step(stage))
+                        if not self.is_idle:
+                            break
+                    yield Pause(self)
+            except Unavailable:
+                self.is_idle = False
+                yield Pause(self)
+
+    def plan(self, overdue: frozenset[Any]) -> list[Any]:
+        """Rules 3 and 4, for a page. It has no effects. Returns (letter, skips before it, gap, verdicts) for each."""
+        f, page = self.facts, []
+        position, keys, taken = dict(self.next), set(self.shown_keys), set(self.taken)
+        for letter in sorted(f.letters.values(), key=lambda it: (it.by_drop ^ self.number % 2, it.id)):
+            is_picked = any(top[4] == letter.id for top in f.top.values())
+            if (letter.stream, letter.first) in taken or (self.w.failed_at.get(letter.id) is self and not is_picked):
+                continue
+            stream, before, gap = letter.stream, [], False
+            at = max(position.get(stream, 0), f.start_of(letter, f.acked))
+            if at < letter.first and rules.mutation != "NO_PREDECESSOR":
+                if not overdue or not f.has_expired(letter.previous, letter.by_drop):
+                    continue
+                gap = any(
+                    f.copies.get((stream, seq)) not in (f.named | keys) - {None} for seq in range(at, letter.first)
+                )
+                if rules.mutation != "NO_GAP_SKIP":
+                    before.append((stream, at, letter.first - 1))
+            verdicts, here = [], set(keys)
+            for seq, key in letter.messages():
+                top = None if rules.mutation == "NO_ADOPT" else f.top.get(key)
+                is_out = seq <= f.acked[stream] or ((stream, seq) in f.skips and rules.mutation != "SKIP_REJOINS")
+                if key is None:
+                    how = None if seq <= f.acked[stream] else IN
+                elif key in f.named or key in here:
+                    how = None
+                elif top is None or top[1:4] == (IN, stream, seq):
+                    how = f"key-{stream}-{seq}" if is_out else IN
+                elif top[1] != IN or top in overdue or rules.mutation == "NO_WAIT_FOR_PICK":
+                    how = top[1] if top[1] != IN and rules.mutation != "NEW_NAME_ALONE" else f"key-{stream}-{seq}"
+                    if rules.mutation == "SKIP_REJOINS" and not is_out:
+                        how = IN
+                else:
+                    break
+                here.add(key)
+                verdicts.append((seq, key, how))
+            else:
+                if any(it[2] == IN for it in verdicts) and self.needs_third_host(letter):
+                    self.is_held_up = True
+                    continue
+                page.append((letter, before, gap, verdicts))
+                taken.add((stream, letter.first))
+                position[stream], keys = max(position.get(stream, 0), letter.first + len(letter.keys)), here
+                if overdue or self.w.rng.random() < 0.4:
+                    break
+        return page
+
+    def needs_third_host(self, letter: Letter) -> bool:
+        """Rule 7. An ack of this letter would make final what an unproven ack hides, unless it depends on the same
+        label.
+        """
+        shown = max([it[1] for it in self.shown if it[0] == letter.stream], default=-1)
+        hides = any(it[0] == letter.stream and it[1] > shown for it in self.facts.unproven - self.proven)
+        is_safe = not hides or (self.label_for(letter) == letter.label and letter.asker != self.number)
+        return not is_safe and rules.mutation != "PAST_HIDDEN"
+
+    def doubts(self) -> set[Any]:
+        return (self.facts.named - self.facts.sure) | self.facts.unproven
+
+    def step(self, overdue: frozenset[Any]) -> Task[bool]:
+        # Rules 5 and 7: such an ack counts only against skips and labels that were listed after it.
+        while self.doubts() - self.checked:
+            doubtful = self.doubts()
+            yield from self.list_at_all(("skip", "label"))
+            self.checked |= doubtful & self.doubts()
+        if self.is_held_up:
+            self.is_held_up, unproven = False, self.facts.unproven
+            if (yield from self.list_at_all(("label",))):
+                self.proven |= unproven
+        page = self.plan(overdue)
+        if not page:
+            return False
+        self.is_idle = False
+        if self.ballot is None and any(key for it in page for key in it[0].keys):
+            seen = self.store.get(BALLOT, (V0,))[0]
+            ballot = (seen[0] + 1, self.number)
+            yield from self.call({BALLOT: (ballot, None)}, kinds=("pick", "skip"))
+            yield from self.call(kinds=("ack", "done"))
+            self.ballot = ballot
+            return True
+        first, entries = {}, collections.defaultdict(list)
+        for letter, _, _, verdicts in page:
+            for seq, key, how in (it for it in verdicts if it[1]):
+                top = self.facts.top.get(key)
+                if (
+                    key in self.facts.named
+                    and top
+                    and top[2:4] == (letter.stream, seq)
+                    and rules.mutation != "PICK_FORGETS"
+                ):
+                    how = top[1]  # That ack may have had no reply, and be lost.
+                entries[letter.id].append((seq, key, how))
+        for letter, _, _, verdicts in page:
+            if len(self.holders[letter.id] - {None}) < 2 and rules.mutation != "NO_WRITE_BACK":
+                answers = yield from self.call({letter.id: (V0, letter)}, must_take=False)
+                if not all(it.took for it in answers):
+                    self.w.judge.on_no_room(letter)
+            if any(letter.keys):
+                self.picks += 1
+                body = (letter.id, letter.stream, letter.by_drop, tuple(entries[letter.id]))
+                first["pick", *letter.id[1:]] = ((*self.ballot, self.picks), body)
+            is_shown = any(it[2] == IN for it in verdicts)
+            if is_shown and self.label_for(letter) == letter.label and rules.mutation != "NO_LABEL_FACT":
+                first["label", *letter.id[1:], self.w.clock] = (V0, (letter.label, letter.stream, (), self.w.clock))
+        if first and rules.mutation == "NO_PICK":
+            self.w.start(self, self.call(first))
+        elif first:
+            yield from self.call(first)
+            if self.ballot and self.store[BALLOT][0] > self.ballot and rules.mutation != "NO_BALLOT_CHECK":
+                self.ballot = None
+                stats["outbid"] += 1
+                return True
+        # Rule 4. Skips follow the picks, and come before anything behind them is shown.
+        second = {}
+        for letter, before, _, verdicts in page:
+            passed = [
+                (letter.stream, seq, seq)
+                for seq, key, how in verdicts
+                if key and how != IN and key not in self.facts.sure
+            ]
+            skips = tuple(
+                before
+                + [it for it in passed if it[1] > self.facts.acked[letter.stream] and rules.mutation != "NO_SKIP"]
+            )
+            if skips:
+                second["skip", *letter.id[1:], skips] = (V0, skips)
+        if second:
+            yield from self.call(second)
+            stats["skips"] += 1
+        for letter, _, gap, verdicts in page:
+            if gap:
+                self.gap.add(letter.stream)
+            for seq, key, how in verdicts:
+                while how and self.credit == 0:
+                    yield Pause(self)
+                if how:
+                    self.show(letter, seq, key, how)
+            self.taken.add((letter.stream, letter.first))
+            self.next[letter.stream] = max(self.next[letter.stream], letter.first + len(letter.keys))
+        return True
+
+    def label_for(self, letter: Letter) -> str:
+        """Rule 7."""
+        own = letter.label
+        if letter.stream not in self.labels.values():
+            is_free = (
+                own and own not in self.asked and own not in self.labels and self.facts.users[own] <= {letter.stream}
+            )
+            self.labels[own if letter.asker == self.number or is_free else "in-" + letter.stream] = letter.stream
+        return next(label for label, stream in self.labels.items() if stream == letter.stream)
+
+    def show(self, letter: Letter, seq: int, key: Key, how: str) -> None:
+        self.credit -= 1
+        self.shown_keys.add(key)
+        if how != IN:
+            stats["shown alone"] += 1
+            self.shown.append((how, 0, key, False))
+            return self.w.judge.on_shown(self, how, 0, letter.stream, seq, False)
+        self.shown.append((letter.stream, seq, key, letter.id[2] > self.number))
+        self.w.judge.on_shown(self, self.label_for(letter), seq, letter.stream, seq, letter.stream in self.gap)
+        self.gap.discard(letter.stream)
+
+    def ack(self, label: str, seq: int, on_reply: Callable[[bool], None]) -> Task[None]:
+        """Rules 5 and 7. It needs no letter, and erases nothing."""
+        stream = label if label.startswith("key-") else label[3:] if label.startswith("in-") else self.asked.get(label)
+        condition = None
+        if stream is None:
+            is_of_all = rules.mutation == "STALE_LABEL" or (yield from self.list_at_all(("label",)))
+            users = self.facts.users[label] | ({self.labels[label]} if label in self.labels else set())
+            if rules.mutation == "NO_LABEL_FACT":
+                users = {it.stream for it in self.facts.letters.values() if it.label == label}
+            if len(users) != 1:
+                stats["acks refused"] += 1
+                return on_reply(False)
+            (stream,) = users
+            condition = None if is_of_all or rules.mutation == "LABEL_ON_TWO" else (label, self.w.clock + CLOCK_ERROR)
+        done = tuple(
+            key
+            for s, i, key, is_new in self.shown
+            if key and s == stream and (i == seq or (i < seq and (is_new or rules.mutation == "OWN_ACK_IS_SURE")))
+        )
+        if rules.mutation == "ACK_NEEDS_LETTER" and not label.startswith("key-"):
+            yield from self.call(kinds=("letter",))
+            if not any(it.stream == stream and seq in dict(it.messages()) for it in self.facts.letters.values()):
+                return on_reply(True)
+        self.has_unproven_ack |= bool(condition)
+        records = self.by_time("ack", (stream, seq, True, condition))
+        yield from self.call(records | (self.by_time("done", done) if done and not condition else {}))
+        on_reply(not condition or self.facts.allows(stream, seq, condition))
+
+
+def sweep(c: Client) -> Task[None]:
+    """Rules 6 and 8. Any router may run it at any time, beside any other."""
+    began = c.w.day
+    yield from c.read_facts()
+    acks_before = {rid for rid in c.store if rid[0] == "ack"}
+    yield from c.call(kinds=("letter",))
+    try:
+        yield from c.call(kinds=("letter",), need=2 if rules.mutation == "FLOOR_ON_TWO" else 3)
+        has_all_letters = True
+    except Unavailable:
+        has_all_letters = False
+    try:
+        yield from c.call(kinds=("skip", "pick", "label"), need=2 if rules.mutation == "ERASE_ON_TWO" else 3)
+        proven = Facts({rid: it for rid, it in c.store.items() if rid[0] != "ack" or rid in acks_before}, c.w.day)
+        settled = proven.named
+        for ack in sorted(proven.unproven):
+            c.learn(c.by_time("ack", (*ack[:3], None)))
+    except Unavailable:
+        settled = c.facts.sure
+    stats["keys left for the third host"] += len(c.facts.named - settled)
+    needed = {key for it in c.facts.letters.values() for key in it.keys} | (settled - c.facts.done)
+    c.learn(c.by_time("done", tuple(sorted(settled & needed))))
+    for letter in sorted(c.facts.letters.values()):
+        if c.facts.has_only_spent_repeats(letter):
+            c.learn(c.by_time("ack", (letter.stream, letter.last, False, None)))
+    spent = [it for it in c.facts.letters.values() if c.facts.may_erase(it)]
+    # What the erasure rests on is first put on two hosts.
+    grounds = {
+        rid: it
+        for rid, it in c.store.items()
+        if rid[0] in ("ack", "done") and it[1] and len(c.holders[rid] - {None}) < 2
+    }
+    if grounds and rules.mutation != "ERASE_BEFORE_DONE":
+        yield from c.call(grounds)
+    if spent:
+        yield from c.call({it.id: (ERASED, None) for it in spent})
+    floor = min([began - 2] + [it.id[1] for it in c.facts.letters.values()])
+    if has_all_letters and floor > c.facts.floor and c.facts.named <= c.facts.done and not c.facts.unproven:
+        yield from c.call({FLOOR: ((floor, 0), None)})
+        stats["floors"] += 1
+
+
+class Writer(Client):
+    """A stream's writer: the sender's router for a drop, or else the mailbox's. Rule 1."""
+
+    is_writer = True
+
+    def __init__(
+        self, world: World, place: Place, by_drop: bool, label: str | None = None, asker: Reader | None = None
+    ) -> None:
+        super().__init__(world, place)
+        self.stream, self.by_drop, self.label, self.asker = f"s{world.tick()}", by_drop, label, asker
+        self.letters, self.confirmed, self.has_failed = [], set(), False
+
+    def may_send(self) -> bool:
+        is_idle = self.by_drop and self.letters and self.w.day - self.letters[-1].id[1] > 7
+        is_busy = not self.by_drop and len(self.confirmed) < len(self.letters)
+        return self.alive and not (self.has_failed or is_idle or is_busy or (self.asker and not self.asker.alive))
+
+    def send(self, keys: tuple[Key, ...]) -> Task[None]:
+        last = self.letters[-1] if self.letters else None
+        first, previous = (last.first + len(last.keys), last.id) if last else (0, None)
+        asker = self.asker and self.asker.number
+        letter = Letter(
+            ("letter", self.w.day, self.w.tick()), self.stream, first, keys, previous, self.by_drop, self.label, asker
+        )
+        self.letters.append(letter)
+        self.w.judge.on_sent(letter)
+        return self.write(letter)
+
+    def write(self, letter: Letter) -> Task[None]:
+        records = {letter.id: (V0, letter)}
+        if self.asker and rules.mutation != "NO_LABEL_FACT":
+            earlier = [it[:2] for it in self.asker.facts.unproven if it[3][0] == self.label and it[0] != self.stream]
+            after = () if rules.mutation == "NO_AFTER" else tuple(sorted(earlier))
+            records["label", *letter.id[1:]] = (V0, (self.label, self.stream, after, letter.id[2]))
+            self.asker.learn({rid: it for rid, it in records.items() if rid != letter.id})
+        try:
+            yield from self.call(records)
+        except Unavailable:
+            self.has_failed = True
+            if not self.by_drop:
+                self.w.failed_at[letter.id] = self.w.readers.get(self.place)
+            return
+        self.confirmed.add(letter.id)
+        for it in self.letters:
+            if it.id not in self.confirmed:
+                break
+            self.w.judge.stored.add(it.id)
+
+
+class File:
+    """A mailbox with one copy, of one stream without keys. Rule 9."""
+
+    def __init__(self, world: World) -> None:
+        self.w, self.first, self.is_frozen, self.mover = world, 0, False, None
+        self.letters = [
+            Letter(("letter", world.day, world.tick()), "file", seq, (None,), None, False, None, None)
+            for seq in range(3)
+        ]
+        for letter in self.letters:
+            world.judge.on_sent(letter)
+
+    def is_busy(self) -> bool:
+        return self.mover and self.mover.alive
+
+    def read_and_acknowledge(self) -> None:
+        if self.letters and not self.is_busy() and (not self.is_frozen or rules.mutation == "MOVE_THAWS"):
+            mail = ("file", self.letters.pop(0).first)
+            self.w.judge.meant.add(mail)
+            self.w.judge.final[mail] = self.w.tick()
+
+    def move(self, c: Client) -> Task[None]:
+        move, day, copies = self.w.tick(), self.w.day, []
+        for it in self.letters:
+            copies.append(
+                it._replace(id=("letter", day, self.w.tick()), previous=copies[-1].id if copies else None, move=move)
+            )
+            self.w.judge.letters[copies[-1].id] = copies[-1]
+        try:
+            for it in copies:
+                yield from c.call({it.id: (V0, it)})
+            self.is_frozen = True
+            yield Pause(c)
+            yield from c.call({("moved", NEVER, move): (V0, day)})
+            self.letters = []
+            self.w.judge.stored.update(it.id for it in copies)
+            stats["moves"] += 1
+        except Unavailable:
+            stats["moves refused"] += 1
+        self.mover = None

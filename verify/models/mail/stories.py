@@ -1,0 +1,229 @@
+"""Stories that a random search seldom lines up. Most are those of journal/bugs."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+
+from hosts import Client
+from judge import Broken
+from records import Key
+from routers import File, Reader, Writer, sweep
+from world import World
+
+
+class Story(World):
+    """A fixed story. Host 2 is the liar, if there is one, and denies all that it has signed for."""
+
+    def __init__(self, liar: bool = False) -> None:
+        super().__init__(1, False)
+        self.has_liar = self.hosts[2].lies = liar
+        self.is_ending, self.streams = True, {}
+
+    def post(self, stream: str, *keys: Key) -> None:
+        writer = self.streams[stream] = self.streams.get(stream) or Writer(self, "sender", True)
+        self.start(writer, writer.send(keys))
+        self.settle()
+
+    def answer(self, asker: Reader, label: str, *keys: Key) -> None:
+        writer = Writer(self, 0, False, label, asker)
+        asker.asked[label] = writer.stream
+        self.start(writer, writer.send(keys))
+        self.settle()
+
+    def without(self, *hosts: int) -> None:
+        self.cuts = {(place, host) for place in (0, "sender") for host in hosts}
+
+    def read(self, credit: int = 99) -> Reader:
+        reader = self.connect(0)
+        reader.credit = credit
+        self.settle(reader) if credit else self.settle()
+        return reader
+
+    def ack_last(self, source: Reader, on: Reader) -> None:
+        self.judge.check(self.judge.showings[source], "not shown", "anything")
+        self.acknowledge(on, source, self.judge.showings[source][-1])
+        self.settle()
+
+    def sweep(self) -> None:
+        client = Client(self, 0)
+        self.start(client, sweep(client))
+        self.settle()
+
+    def expect(self, count: int) -> None:
+        self.without()
+        reader = self.read()
+        self.judge.has_seen_all(reader)
+        self.judge.check(len(self.judge.showings[reader]) == count, "shown", self.judge.showings[reader])
+
+
+def liar_splits_an_election() -> None:
+    s = Story(liar=True)
+    s.without(1)
+    s.post("first", "k")
+    s.without()
+    s.post("again", "k", None)
+    s.without(1)
+    first = s.read()
+    s.without(0)
+    second = s.read()
+    s.ack_last(first, second)
+    s.sweep()
+    s.expect(1)
+
+
+def liar_and_full_host_hide_a_letter() -> None:
+    s = Story(liar=True)
+    s.hosts[1].room = "full"
+    s.post("a", None)
+    s.expect(1)
+
+
+def lone_letter_escapes_its_ack() -> None:
+    s = Story()
+    s.hosts[1].room = s.hosts[2].room = "full"
+    s.post("a", None)
+    first = s.read()
+    s.without(0)
+    s.ack_last(first, s.read())
+    s.expect(0)
+
+
+def late_ack_leaves_a_resend() -> None:
+    s = Story()
+    s.post("first", "k")
+    s.day += 5
+    s.post("first", None)
+    s.post("again", "k")
+    first = s.read()
+    s.day += 26
+    on = s.connect(0)
+    s.acknowledge(on, first, s.judge.showings[first][-1])
+    s.settle()
+    s.expect(0)
+
+
+def ack_beyond_a_gap_spares_the_resend() -> None:
+    s = Story()
+    s.post("first", "k")
+    s.day += 5
+    s.post("first", None)
+    s.read()
+    s.leave(0)
+    s.day += 25
+    s.without()
+    s.post("again", "k")
+    s.day += 1
+    second = s.read()
+    s.acknowledge(second, second, next(it for it in s.judge.showings[second] if it[0].startswith("in-")))
+    s.settle()
+    s.sweep()
+    s.expect(1)
+
+
+def false_gap_after_acked_letter() -> None:
+    s = Story()
+    s.post("first", "k")
+    s.post("s", "k", None)
+    first = s.read()
+    s.ack_last(first, first)
+    s.sweep()
+    s.day += 5
+    s.post("s", None)
+    s.day += 28
+    s.expect(1)
+
+
+def full_disks_hold_back_keyed_mail() -> None:
+    s = Story()
+    s.post("a", "k1")
+    s.post("a", "k2")
+    s.post("b", "k2", "k3")
+    for host in s.hosts:
+        host.room = "full"
+    s.expect(3)
+
+
+def an_unanswered_ack_is_lost() -> None:
+    s = Story()
+    s.post("first", "k")
+    first = s.read()
+    s.without(1, 2)
+    s.ack_last(first, first)
+    s.without(2)
+    s.read()
+    s.without(0)
+    s.hosts[2].store.pop(next(it for it in s.hosts[2].store if it[0] == "pick"))  # It never had the first pick.
+    s.streams["again"] = Writer(s, 0, False)
+    s.post("again", "k")
+    s.clock += s.clock % 2  # The next connection's number is even, so it meets mail by address first.
+    s.read()
+
+
+def a_move_is_paused_for_days() -> None:
+    s = Story()
+    file, mover = File(s), Writer(s, 0, False)
+    s.start(mover, file.move(mover))
+    s.settle()
+    s.day += 3
+    s.sweep()
+    s.wake()
+    s.settle()
+    s.start(mover, file.move(mover))
+    s.settle()
+    s.wake()
+    s.settle()
+    s.expect(3)
+
+
+def hide_a_labels_use(*keys: Key) -> Story:
+    """An old ack then seems to name the first of a second stream's messages."""
+    s = Story(liar=True)
+    s.without(1)
+    first = s.read()
+    s.answer(first, "q", None)
+    s.settle(first)
+    s.ack_last(first, first)
+    s.without(0)
+    s.answer(s.read(credit=0), "q", *keys)
+    s.ack_last(first, s.read(credit=0))
+    return s
+
+
+def a_liar_hides_that_a_label_was_used() -> None:
+    s = hide_a_labels_use(None)
+    s.sweep()
+    s.expect(1)
+
+
+def what_follows_is_shown_under_another_label() -> None:
+    s = hide_a_labels_use(None, None)
+    reader = s.connect(0)
+    reader.credit, reader.asked["q"] = 99, "unanswered"
+    s.settle(reader)
+    if s.judge.showings[reader]:
+        s.ack_last(reader, reader)
+    s.sweep()
+    s.expect(2)
+
+
+STORIES = [
+    a_liar_hides_that_a_label_was_used,
+    what_follows_is_shown_under_another_label,
+    liar_splits_an_election,
+    liar_and_full_host_hide_a_letter,
+    lone_letter_escapes_its_ack,
+    late_ack_leaves_a_resend,
+    ack_beyond_a_gap_spares_the_resend,
+    false_gap_after_acked_letter,
+    full_disks_hold_back_keyed_mail,
+    an_unanswered_ack_is_lost,
+    a_move_is_paused_for_days,
+]
+
+
+def failing_stories() -> Iterator[tuple[str, Broken]]:
+    for story in STORIES:
+        try:
+            story()
+        except Broken as e:
+            yield story.__name__, e
