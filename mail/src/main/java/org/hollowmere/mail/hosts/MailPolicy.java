@@ -59,11 +59,20 @@ public final class MailPolicy implements Policy {
     /** @param deadlines by {@link Platform#nanoTime}, for the low bits of each position's count */
     private record Write(byte[] credential, Map<Integer, Long> deadlines) {}
 
+    /** What a tenant's records may take once so much mail is read. */
+    private record Burden(long bytes, long mail) {
+        /** Mail that has since been copied from another host must be read too. */
+        Burden least(Burden later) {
+            long forCopies = (ACKS_PER_MAIL + PICKS_PER_MAIL) * Math.max(0, later.mail - mail);
+            return new Burden(Math.min(bytes + forCopies, later.bytes), later.mail);
+        }
+    }
+
     private final MailFormat format;
     private final DropPolicy drops;
     private final long hostQuota;
     /** For each revoked tenant, the least during this run of what its records may take once all its mail is read. It is used under the disk's lock. */
-    private final Map<Tag, Long> leastBurdens = new HashMap<>();
+    private final Map<Tag, Burden> leastBurdens = new HashMap<>();
 
     private volatile @Nullable RpcTransport network;
     /** Asking the router for the time wakes its thread, so that is done once for all the records of a write. */
@@ -238,8 +247,8 @@ public final class MailPolicy implements Policy {
                 + holdings.bytesOf(DropPolicy.account(grant, DropFormat.PAID))
                 + holdings.bytesOf(DropPolicy.account(grant, DropFormat.FREE));
         long upkeep = holdings.bytesOf(entry.account());
-        long most = leastBurdens.merge(entry.account(), upkeep + (ACKS_PER_MAIL + PICKS_PER_MAIL) * mail, Math::min)
-                + REVOKED_SLACK_BYTES;
+        var now = new Burden(upkeep + (ACKS_PER_MAIL + PICKS_PER_MAIL) * mail, mail);
+        long most = leastBurdens.merge(entry.account(), now, Burden::least).bytes + REVOKED_SLACK_BYTES;
         long keptForAcks = yieldsToAcks(entry) ? ACKS_PER_MAIL * mail + REVOKED_SLACK_BYTES / 2 : 0;
         return upkeep + entry.size() + keptForAcks <= most;
     }

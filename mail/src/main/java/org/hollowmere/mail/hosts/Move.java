@@ -97,6 +97,7 @@ public final class Move {
                             .filter(it -> tries.get(it) == Stage.ERASED)
                             .toList());
             upload(move, known, facts);
+            eraseLeftovers(known);
         } catch (StorageFailure e) {
             if (!e.isRefusal()) throw e;
             tryToAbandon(move);
@@ -164,6 +165,18 @@ public final class Move {
         // The reader of a file that has moved before may have acknowledged whatever else this one has.
         if (mail.continuity().isNews() || (known.hasHadMove() && parcels.get() > 0))
             hosts.write(List.of(new Item(Marks.RESTORED, hosts.hosts.networkTime(), new byte[0])));
+    }
+
+    /** An earlier release's move showed each parcel at once, and wrote its fingerprints later. One that was cut short has left twins. */
+    private void eraseLeftovers(MovedMail known) throws StorageFailure {
+        hosts.forEachPage(Section.PARCELS, items -> {
+            var twins = new ArrayList<Name>();
+            for (Item item : items) {
+                if (item.name().position().isMoved() || !HostedLetters.isLetter(item.version())) continue;
+                if (known.isMoving(parsed(() -> Parcel.of(item)))) twins.add(item.name());
+            }
+            hosts.erase(twins);
+        });
     }
 
     private static Fact about(Position letter, Fact fact) {

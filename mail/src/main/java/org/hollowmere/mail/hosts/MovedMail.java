@@ -40,6 +40,7 @@ final class MovedMail implements AutoCloseable {
     // The first field of a row.
     private static final long FINGERPRINT = 0;
     private static final long STREAM = 1;
+    private static final long MOVING = 2;
 
     private final Rows rows;
 
@@ -118,6 +119,13 @@ final class MovedMail implements AutoCloseable {
 
     void onMoving(Parcel parcel) {
         for (Parcel.Letter letter : parcel.letters()) unwritten.bytes(fingerprint(parcel, letter));
+        rows.add(movingRowOf(parcel), 0);
+    }
+
+    /** Whether this move brings that parcel's last message. */
+    boolean isMoving(Parcel parcel) {
+        long[] row = movingRowOf(parcel);
+        return !rows.between(row, new long[] {row[0], row[1], row[2], Long.MAX_VALUE}, 1).isEmpty();
     }
 
     /** Of what has been moving since the last call. They are shorter than that mail. */
@@ -145,6 +153,11 @@ final class MovedMail implements AutoCloseable {
             if (kind == REACHES) reaches.merge(in.getLong(), in.getLong(), Math::max);
             else rows.add(rowOf(in, ++copies), 0);
         }
+    }
+
+    private long[] movingRowOf(Parcel parcel) {
+        var last = ByteBuffer.wrap(fingerprint(parcel, parcel.letters().getLast()));
+        return new long[] {MOVING, last.getLong(), last.getLong()};
     }
 
     private static long[] rowOf(ByteBuffer fingerprint, long copy) {
