@@ -302,7 +302,8 @@ final class MailModel {
 
         void onAnswered(Reply reply) {
             record("deleted", number, reply);
-            for (Copy copy : reply == Reply.DONE ? stored : List.<Copy>of())
+            // A letter that a liar has hidden from it stays owed.
+            for (Copy copy : reply == Reply.DONE && !excuses.contains(Excuse.LIAR) ? stored : List.<Copy>of())
                 check(!isOwed(copy) || (!hasDrop && copy.expiresAt != NEVER), "deleted with its mail", copy.text);
             end(reply != Reply.REFUSED);
         }
