@@ -11,7 +11,7 @@ public final class OwnRecords {
     private long epoch;
     private long count;
 
-    /** @param earliestEpoch its first epoch is at least this, whatever the clock says */
+    /** Its first epoch is at least the earliest, whatever the clock says */
     public synchronized Position next(long networkTime, long earliestEpoch) {
         long now = networkTime / 1000;
         if (count == 0) epoch = Math.max(earliestEpoch, now);

@@ -80,7 +80,7 @@ public record Parcel(
         return new Parcel(position, label, from, storedAt, letters, asker, previous, other);
     }
 
-    /** @param isRemote whether hosts keep it */
+    /** As it is read from hosts, or else from a file. */
     public StoredLetter toLetter(boolean isRemote) {
         long sentAt = isUndated() ? 0 : storedAt;
         return new StoredLetter(

@@ -16,7 +16,7 @@ public sealed interface Fact {
      * @param count below 2^24. It rises with each pick under one ballot.
      */
     record Pick(Position letter, long stream, long ballot, long count, List<Copy> copies) implements Fact {
-        /** @param shownAs its own name, or another if it is shown alone. Null if another copy is shown for it. */
+        /** It is shown under its own name, or alone under another. That is null if another copy is shown for it. */
         public record Copy(long seq, Key key, @Nullable MessageName shownAs) {}
 
         public long rank() {
@@ -48,7 +48,9 @@ public sealed interface Fact {
     /** What applications have acknowledged, as they sent it. */
     record Ack(List<Entry> entries) implements Fact {
         /**
-         * @param sentBy it reaches only letters that were sent by this time
+         * One stream is acknowledged up to {@code seq}.
+ *
+ * @param sentBy it reaches only letters that were sent by this time
          * @param isExact whether it names its own message for certain. Otherwise it passes that one too, as it does those before it.
          * @param label 0, or a hash of the reader's label that was taken to mean this stream. It then counts only
          *     while no other stream is known to have had that label before.

@@ -116,8 +116,9 @@ final class Planner {
         if (isBehindAnother(letter)) return new Step.Wait(letter, new Obstacle.Queue());
         if (followsOn(letter, place)) return take(letter, place, null);
 
-        Missing why =
-                discarded.contains(letter.previous()) ? Missing.NEVER_STORED : progress.whyAbsent(letter.previous());
+        Missing why = discarded.contains(letter.previous())
+                ? Missing.NEVER_STORED
+                : progress.whyAbsent(letter.stream(), letter.previous());
         if (why == Missing.NEVER_STORED && !letter.isPreviousStored()) return new Step.Discard(letter);
         if (why == null || why == Missing.UNHEARD || (why == Missing.LOST && !hadReceipt(letter)))
             return new Step.Wait(letter, new Obstacle.Predecessor());

@@ -20,7 +20,7 @@ final class Progress {
     /** A keyed message that has been shown, and whether it was also sent during the connection. */
     record Shown(MessageName name, Key key, boolean isNew) {}
 
-    private record Absent(Position letter, FactStore.Finding.Missing why) {}
+    private record Absent(long stream, Position letter, FactStore.Finding.Missing why) {}
 
     private record GivenUp(Position letter, long rank) {}
 
@@ -45,8 +45,8 @@ final class Progress {
                 it -> List.of(it.stream, it.position, it.isPreviousStored),
                 in -> new Waiting(in.number(), in.position(), in.flag()));
         absent = space.table(
-                it -> List.of(it.letter, (long) it.why.ordinal()),
-                in -> new Absent(in.position(), FactStore.Finding.Missing.values()[(int) in.number()]));
+                it -> List.of(it.stream, it.letter, (long) it.why.ordinal()),
+                in -> new Absent(in.number(), in.position(), FactStore.Finding.Missing.values()[(int) in.number()]));
         givenUp = space.table(it -> List.of(it.letter, it.rank), in -> new GivenUp(in.position(), in.number()));
         given = space.names();
         due = space.numbers();
@@ -101,19 +101,21 @@ final class Progress {
         return stuck;
     }
 
-    /** It counts only once the facts have been listed after the hosts said so. */
-    void onAbsent(Position letter, FactStore.Finding.Missing why) {
-        absent.replace(new Absent(letter, why), letter);
+    /** It counts only once the facts have been listed after the hosts said so. False if it was known. */
+    boolean onAbsent(long stream, Position letter, FactStore.Finding.Missing why) {
+        if (whyAbsent(stream, letter) == why) return false;
+        absent.replace(new Absent(stream, letter, why), stream, letter);
+        return true;
     }
 
-    FactStore.Finding.@Nullable Missing whyAbsent(Position letter) {
-        Absent it = absent.first(letter);
+    FactStore.Finding.@Nullable Missing whyAbsent(long stream, Position letter) {
+        Absent it = absent.first(stream, letter);
         return it == null ? null : it.why;
     }
 
-    /** That pick's copy will not be shown on this connection, so another must be. */
-    void giveUp(Facts.Copy pick) {
-        givenUp.add(new GivenUp(pick.letter(), pick.rank()));
+    /** That pick's copy will not be shown on this connection, so another must be. False if that was known. */
+    boolean giveUp(Facts.Copy pick) {
+        return givenUp.add(new GivenUp(pick.letter(), pick.rank()));
     }
 
     boolean hasGivenUp(Facts.Copy pick) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
 import org.hollowmere.mail.facts.FactStore.Finding;
@@ -39,7 +40,7 @@ public final class Reading implements AutoCloseable {
     private volatile boolean isWaiting;
     private volatile boolean lacksLetter;
 
-    /** @param isNew whether a letter was sent after the connection began, so that no earlier reader has been shown it */
+    /** The predicate says whether a letter was sent after the connection began, so that no earlier reader has been shown it */
     public Reading(Ledger ledger, Rows rows, Asker asker, Predicate<StoredLetter> isNew) {
         this.ledger = ledger;
         this.rows = rows;
@@ -175,7 +176,8 @@ public final class Reading implements AutoCloseable {
                 if (progress.waiting().add(waiting)) progress.stuck().remove(letter.stream());
                 continue;
             }
-            if (step instanceof Step.Discard) progress.onAbsent(letter.position(), Finding.Missing.NEVER_STORED);
+            if (step instanceof Step.Discard)
+                progress.onAbsent(letter.stream(), letter.position(), Finding.Missing.NEVER_STORED);
             if (step instanceof Step.Take take) {
                 progress.moveTo(take.place());
                 for (Showing it : take.showings()) showings.add(onShown(facts, it));
@@ -234,50 +236,50 @@ public final class Reading implements AutoCloseable {
         if (heads.isEmpty()) return giveUpDeadlock();
         List<StoredLetter> letters = fetch(heads);
         List<Step> steps = ledger.think(facts -> Planner.plan(facts, reader, letters, now));
-        var sought = new LinkedHashMap<Position, List<Step>>();
-        for (Step step : steps) {
-            Position awaited = switch (obstacleOf(step)) {
-                case Obstacle.Predecessor() -> step.letter().previous();
-                case Obstacle.OtherCopy(Facts.Copy pick) -> pick.letter();
-                case null, default -> null;
-            };
-            if (awaited != null)
-                sought.computeIfAbsent(awaited, _ -> new ArrayList<>()).add(step);
-        }
+        List<Position> sought =
+                steps.stream().flatMap(it -> awaitedBy(it).stream()).distinct().toList();
         Map<Position, Finding> found =
-                sought.isEmpty() ? Map.of() : ledger.store().find(List.copyOf(sought.keySet()));
+                sought.isEmpty() ? Map.of() : ledger.store().find(sought);
         boolean needsAll = steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.ThirdHost);
         // Absence counts only if the facts are listed afterwards: the letter may have gone for an ack.
         if (needsAll || found.values().stream().anyMatch(Finding.Missing.class::isInstance)) ledger.list(needsAll);
+        var next = new ArrayList<StoredLetter>();
         ledger.change(_ -> {
-            var next = new ArrayList<StoredLetter>();
-            for (var it : found.entrySet())
-                for (Step step : sought.getOrDefault(it.getKey(), List.of())) note(step, it.getValue(), next);
             for (Step step : steps) {
-                boolean isUnanswered = sought.entrySet().stream()
-                        .anyMatch(it -> it.getValue().contains(step) && !found.containsKey(it.getKey()));
-                if (!isUnanswered) progress.stuck().add(step.letter().stream());
+                Finding finding = awaitedBy(step).map(found::get).orElse(null);
+                Obstacle obstacle = obstacleOf(step);
+                boolean isStuck = finding != null
+                        ? !note(step, finding, next)
+                        : obstacle instanceof Obstacle.ThirdHost || obstacle instanceof Obstacle.Queue;
+                if (isStuck) progress.stuck().add(step.letter().stream());
                 next.add(step.letter());
             }
-            page = next;
         });
+        page = next;
         return true;
     }
 
-    private void note(Step waits, Finding finding, List<StoredLetter> next) {
+    private static Optional<Position> awaitedBy(Step step) {
+        return switch (obstacleOf(step)) {
+            case Obstacle.Predecessor() -> Optional.of(step.letter().previous());
+            case Obstacle.OtherCopy(Facts.Copy pick) -> Optional.of(pick.letter());
+            case null, default -> Optional.empty();
+        };
+    }
+
+    /** Returns whether that is news of an absence, with which the letter may come further. A stored letter joins the page. */
+    private boolean note(Step waits, Finding finding, List<StoredLetter> next) {
+        long stream = waits.letter().stream();
         Facts.Copy pick = obstacleOf(waits) instanceof Obstacle.OtherCopy(Facts.Copy it) ? it : null;
-        switch (finding) {
-            case Finding.Stored(StoredLetter letter) -> {
-                boolean isOfStream = letter.stream() == waits.letter().stream();
-                if (pick != null) deadlocked.put(waits.letter().stream(), pick);
-                if (pick == null && !isOfStream) progress.onAbsent(letter.position(), Finding.Missing.NEVER_STORED);
-                else if (!progress.waiting().has(letter.stream(), letter.position())) next.add(letter);
-            }
-            case Finding.Missing why -> {
-                if (pick != null) progress.giveUp(pick);
-                else progress.onAbsent(waits.letter().previous(), why);
-            }
+        if (finding instanceof Finding.Stored(StoredLetter letter) && (pick != null || letter.stream() == stream)) {
+            if (pick != null) deadlocked.put(stream, pick);
+            if (!progress.waiting().has(letter.stream(), letter.position())) next.add(letter);
+            return false;
         }
+        if (pick != null) return progress.giveUp(pick);
+        // A sender can name any letter as its predecessor.
+        Finding.Missing why = finding instanceof Finding.Missing it ? it : Finding.Missing.NEVER_STORED;
+        return progress.onAbsent(stream, waits.letter().previous(), why);
     }
 
     /** Picks that wait for each other, or for a letter that cannot be had, are given up last, and one at a time. */

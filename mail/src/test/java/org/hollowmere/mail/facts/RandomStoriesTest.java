@@ -1,0 +1,245 @@
+package org.hollowmere.mail.facts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.mail.facts.FakeHosts.DAY;
+import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Up to three runs read, acknowledge and sweep between each other's calls, while senders repeat keys, letters expire, writes fail and a
+ * host is unheard or lies. {@code -Dfacts.first} and {@code -Dfacts.count} choose other seeds.
+ */
+class RandomStoriesTest {
+    @Test
+    void nothingIsLostAndWithoutALiarNothingIsRepeatedOrRenamed() {
+        long first = Long.getLong("facts.first", 1);
+        var failures = new ArrayList<String>();
+        for (long seed = first; seed < first + Long.getLong("facts.count", 2_000); seed++) {
+            var story = new Story(seed);
+            try {
+                story.tell();
+            } catch (AssertionError | StorageFailure e) {
+                failures.add("seed " + seed + ": " + e.getMessage() + (failures.isEmpty() ? story.log : ""));
+            }
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    private static final class Story {
+        final Random random;
+        final FakeHosts hosts = new FakeHosts();
+        final List<Run> runs = new ArrayList<>();
+        final Set<Run> busy = new HashSet<>();
+        final List<Sender> senders = new ArrayList<>();
+        final List<StoredLetter> letters = new ArrayList<>();
+        final List<String> keys = new ArrayList<>();
+
+        /** What each connection was shown, and when it began. */
+        final Map<Reading, List<Showing>> connections = new LinkedHashMap<>();
+
+        final Map<Reading, Integer> beganAt = new HashMap<>();
+
+        /** What an ack has meant, and when the first such had its reply. */
+        final Set<String> meant = new HashSet<>();
+
+        final Map<String, Integer> answeredAt = new HashMap<>();
+        final Map<String, MessageName> names = new HashMap<>();
+        final StringBuilder log = new StringBuilder();
+        final boolean takesWeeks;
+        final int routers;
+        int clock;
+
+        Story(long seed) {
+            random = new Random(new SplittableRandom(seed).nextLong());
+            hosts.hasLiar = random.nextInt(3) == 0;
+            takesWeeks = random.nextInt(3) == 0;
+            routers = 1 + random.nextInt(3);
+        }
+
+        void tell() throws StorageFailure {
+            for (int i = 0; i < routers; i++) runs.add(started());
+            hosts.failsWrite = () -> random.nextInt(12) == 0;
+            hosts.meanwhile = () -> {
+                if (random.nextInt(4) == 0) act();
+            };
+            for (int i = 0; i < 60; i++) act();
+            hosts.meanwhile = () -> {};
+            hosts.failsWrite = () -> false;
+            end();
+        }
+
+        void end() throws StorageFailure {
+            hosts.catchUp();
+            var last = new Run(hosts, NOBODY);
+            register(last);
+            while (!read(last).isEmpty()) {}
+            Set<String> had = last.shown.stream().map(Story::text).collect(Collectors.toSet());
+            for (StoredLetter letter : letters) {
+                for (StoredLetter.Part part : letter.messages()) {
+                    String text = Sender.textOf(part);
+                    check(
+                            hosts.hasExpired(letter.position()) || had.contains(text) || meant.contains(text),
+                            "lost",
+                            text);
+                }
+            }
+            for (Showing it : last.shown) last.ack(it);
+            last.sweeper.sweep(true);
+            assertThat(new Run(hosts, NOBODY).read()).as("left").isEmpty();
+            for (StoredLetter letter : letters)
+                check(takesWeeks || hosts.erased.contains(letter.position()), "not freed", letter.position());
+        }
+
+        void act() {
+            int which = random.nextInt(routers);
+            Run run = runs.get(which);
+            int what = random.nextInt(20);
+            if (what < 5) send();
+            else if (what == 5 && takesWeeks) letDaysPass();
+            else if (what == 6 && random.nextInt(3) == 0) hosts.catchUp();
+            else if (what > 6 && busy.add(run)) {
+                try {
+                    if (what < 12) read(run);
+                    else if (what < 15) acknowledge(run);
+                    else if (what < 17) run.sweeper.sweep(random.nextBoolean());
+                    else if (what == 17) reconnect(run);
+                    else if (what == 18) runs.set(which, started());
+                    else run.view.unheard = random.nextInt(-1, 3);
+                } catch (StorageFailure _) {
+                    // Its caller would try again.
+                }
+                busy.remove(run);
+            }
+        }
+
+        /** A sender repeats a key for seven days at most, and a stream of a drop is idle no longer. */
+        void letDaysPass() {
+            hosts.now += 7 * DAY;
+            keys.clear();
+            if (random.nextBoolean()) return;
+            hosts.now += random.nextInt(25) * DAY;
+            senders.clear();
+        }
+
+        void send() {
+            if (senders.isEmpty() || random.nextInt(3) == 0)
+                senders.add(new Sender(hosts, ++clock, random.nextInt(3) > 0));
+            var texts = new String[1 + random.nextInt(3)];
+            for (int i = 0; i < texts.length; i++) {
+                int kind = random.nextInt(3);
+                if (kind == 0 || (kind == 1 && keys.isEmpty())) keys.add("k" + ++clock);
+                texts[i] =
+                        kind == 2 ? "m" + ++clock : keys.get(kind == 0 ? keys.size() - 1 : random.nextInt(keys.size()));
+            }
+            letters.add(senders.get(random.nextInt(senders.size())).write(true, texts));
+            hosts.store(letters.getLast(), random.nextInt(-1, 3));
+            log(
+                    null,
+                    "sent " + List.of(texts) + " from " + letters.getLast().stream() + ":"
+                            + letters.getLast().first());
+        }
+
+        Run started() {
+            var run = new Run(hosts, random.nextInt(-1, 3));
+            register(run);
+            return run;
+        }
+
+        void reconnect(Run run) {
+            run.connect();
+            register(run);
+        }
+
+        void register(Run run) {
+            connections.put(run.reading, new ArrayList<>());
+            beganAt.put(run.reading, ++clock);
+        }
+
+        List<Showing> read(Run run) throws StorageFailure {
+            run.reading.askAgain();
+            List<Showing> page = run.readPage();
+            List<Showing> before = Objects.requireNonNull(connections.get(run.reading));
+            for (Showing it : page) {
+                String text = text(it);
+                log(run, "is shown " + text + " as " + it.name());
+                for (Showing earlier : before) {
+                    check(!text(earlier).equals(text), "shown twice", text);
+                    check(
+                            !earlier.label().equals(it.label())
+                                    || earlier.name().seq() < it.name().seq(),
+                            "out of order",
+                            text);
+                }
+                before.add(it);
+                if (hosts.hasLiar || hasExpiredCopy(text)) continue;
+                int connectedAt = Objects.requireNonNull(beganAt.get(run.reading));
+                check(answeredAt.getOrDefault(text, Integer.MAX_VALUE) > connectedAt, "shown after its ack", text);
+                check(names.computeIfAbsent(text, _ -> it.name()).equals(it.name()), "renamed", text);
+                check(!it.followsGap() || takesWeeks, "a false gap", text);
+            }
+            return page;
+        }
+
+        /** An ack means what its reader had been shown. One that is carried to an open connection also means what that has shown. */
+        void acknowledge(Run on) throws StorageFailure {
+            List<List<Showing>> sources =
+                    connections.values().stream().filter(it -> !it.isEmpty()).toList();
+            if (sources.isEmpty()) return;
+            List<Showing> source = sources.get(Math.max(0, sources.size() - 1 - random.nextInt(3)));
+            Showing last = source.get(random.nextInt(source.size()));
+            List<String> texts = upTo(last, source);
+            log(on, "acks " + last.name() + ", meaning " + texts);
+            meant.addAll(texts);
+            meant.addAll(upTo(last, on.shown));
+            assertThat(on.ack(last)).isEqualTo(Acks.Result.DONE);
+            int at = ++clock;
+            texts.forEach(it -> answeredAt.putIfAbsent(it, at));
+        }
+
+        void log(@Nullable Run run, String what) {
+            String who =
+                    run == null ? "" : " connection " + beganAt.get(run.reading) + " without host " + run.view.unheard;
+            log.append("\nday ")
+                    .append(hosts.now / DAY)
+                    .append(hosts.hasLiar ? ", with a liar:" : ":")
+                    .append(who)
+                    .append(' ')
+                    .append(what);
+        }
+
+        boolean hasExpiredCopy(String text) {
+            return letters.stream()
+                    .anyMatch(it -> hosts.hasExpired(it.position())
+                            && it.messages().stream().map(Sender::textOf).anyMatch(text::equals));
+        }
+
+        static List<String> upTo(Showing last, List<Showing> shown) {
+            return shown.stream()
+                    .filter(it -> it.label().equals(last.label())
+                            && it.name().seq() <= last.name().seq())
+                    .map(Story::text)
+                    .toList();
+        }
+
+        static String text(Showing it) {
+            return Sender.textOf(it.part());
+        }
+
+        static void check(boolean holds, String otherwise, Object subject) {
+            if (!holds) throw new AssertionError(otherwise + " " + subject);
+        }
+    }
+}

@@ -1,0 +1,272 @@
+package org.hollowmere.mail.facts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.mail.facts.FakeHosts.DAY;
+import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What is shown and erased, rule by rule. */
+class ReadingTest {
+    private final FakeHosts hosts = new FakeHosts();
+    private final Sender first = new Sender(hosts, 1, true);
+    private final Sender again = new Sender(hosts, 2, true);
+
+    @Test
+    void aLetterWaitsForItsPredecessorWhileAHostIsUnheard() throws Exception {
+        StoredLetter late = first.write(true, "one");
+        first.send("two");
+        var run = new Run(hosts, 0);
+        assertThat(run.read()).isEmpty();
+        assertThat(run.reading.lacksLetter()).isTrue();
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run.read()).containsExactly("one", "two");
+        assertThat(run.shown).noneMatch(Showing::followsGap);
+        assertThat(run.reading.isWaiting()).isFalse();
+    }
+
+    @Test
+    void lettersBehindOneThatWasNeverStoredAreDiscarded() throws Exception {
+        var _ = first.write(true, "failed");
+        for (String text : List.of("behind it", "and behind that")) hosts.store(first.write(false, text), NOBODY);
+
+        assertThat(run().read()).isEmpty();
+        assertThat(hosts.discarded).hasSize(2);
+    }
+
+    @Test
+    void afterABreakTheyWaitUntilALaterOneShowsThatItWasStored() throws Exception {
+        hosts.lose(first.send("lost"));
+        hosts.store(first.write(false, "behind it"), NOBODY);
+        hosts.hasHadBreak = true;
+        Run run = run();
+        assertThat(run.read()).isEmpty();
+
+        first.send("later");
+
+        assertThat(run.read()).containsExactly("behind it", "later");
+        assertThat(run.shown).map(Showing::followsGap).containsExactly(true, false);
+    }
+
+    @Test
+    void anAckBeyondAGapSparesTheResendOfWhatExpired() throws Exception {
+        first.send("k");
+        hosts.now += 5 * DAY;
+        first.send("behind it");
+        run().read();
+        hosts.now += 24 * DAY;
+        again.send("k");
+        hosts.now += 3 * DAY;
+        Run run = run();
+        assertThat(run.read()).containsExactly("behind it", "k");
+
+        run.ack(run.shown.getFirst());
+        run.sweeper.sweep(true);
+
+        Run next = run();
+        assertThat(next.read()).containsExactly("k");
+        assertThat(next.shown.getFirst().name()).isEqualTo(run.shown.getLast().name());
+    }
+
+    @Test
+    void anExpiredLetterOfRepeatsIsNoGap() throws Exception {
+        first.send("k");
+        again.send("k");
+        Run run = run();
+        run.read();
+        run.ack(run.shown.getFirst());
+        hosts.now += 5 * DAY;
+        again.send("next");
+        hosts.now += 28 * DAY;
+
+        Run next = run();
+        assertThat(next.read()).containsExactly("next");
+        assertThat(next.shown).noneMatch(Showing::followsGap);
+    }
+
+    @Test
+    void aHoleBehindAnErasedLetterIsNoGap() throws Exception {
+        var sender = new Sender(hosts, 1, false);
+        sender.send("one");
+        acknowledgeAll();
+        sender.leaveHole();
+        sender.send("three");
+
+        Run run = run();
+        assertThat(run.read()).containsExactly("three");
+        assertThat(run.shown).noneMatch(Showing::followsGap);
+    }
+
+    @Test
+    void anAckThatOnlyPassesKeyedMailErasesItOnThreeHostsWord() throws Exception {
+        StoredLetter passed = first.send("k");
+        first.send("behind it");
+        var run = new Run(hosts, 0);
+        run.read();
+        run.ack(run.shown.getLast());
+        run.sweeper.sweep(true);
+        assertThat(hosts.erased).doesNotContain(passed.position());
+        assertThat(new Run(hosts, 0).read()).isEmpty();
+
+        run.view.unheard = NOBODY;
+        run.sweeper.sweep(true);
+
+        assertThat(hosts.erased).hasSize(2);
+    }
+
+    @Test
+    void mailThatWasSentDuringTheConnectionNeedsOnlyTwoAndItsAckOneCall() throws Exception {
+        var run = new Run(hosts, 0);
+        first.send("k");
+        first.send("behind it");
+        run.read();
+        int before = run.view.calls;
+
+        run.ack(run.shown.getLast());
+
+        assertThat(run.view.calls - before).isOne();
+        run.sweeper.sweep(false);
+        assertThat(hosts.erased).hasSize(2);
+    }
+
+    @Test
+    void aLiarWhoSplitsAnElectionLosesNothing() throws Exception {
+        hosts.hasLiar = true;
+        hosts.store(first.write(true, "k"), 1);
+        again.send("k", "behind it");
+        var one = new Run(hosts, 1);
+        one.read();
+        var other = new Run(hosts, 0);
+        assertThat(other.read()).containsExactly("k", "behind it");
+
+        other.ack(one.shown.getLast());
+        other.sweeper.sweep(true);
+
+        assertThat(run().read()).containsExactly("k");
+    }
+
+    @Test
+    void norDoesOneWhoHidesThatALabelWasUsed() throws Exception {
+        Run third = repeatAnOldAckBesideALiar();
+        third.read();
+        third.sweeper.sweep(true);
+
+        assertThat(run().read()).containsExactly("unread", "behind it");
+    }
+
+    @Test
+    void whatFollowsSuchAnAckWaitsUnlessItIsShownUnderTheSameLabel() throws Exception {
+        Run third = repeatAnOldAckBesideALiar();
+        third.connect().labels().open("q");
+
+        assertThat(third.read()).isEmpty();
+        assertThat(third.reading.lacksLetter()).isTrue();
+    }
+
+    @Test
+    void aLaterUseOfALabelDoesNotUndoItsAck() throws Exception {
+        var run = new Run(hosts, 0);
+        run.storeAnswer(1, "q", "first");
+        run.connect();
+        assertThat(run.ack("q", 0)).isEqualTo(Acks.Result.DONE);
+
+        run.connect();
+        run.storeAnswer(2, "q", "second");
+
+        assertThat(new Run(hosts, 0).read()).containsExactly("second");
+    }
+
+    @Test
+    void anAckBeyondAStreamsEndDoesNotReachLaterMail() throws Exception {
+        first.send("one");
+        Run run = run();
+        run.read();
+        run.ack(StreamLabels.of(1), 99);
+        hosts.now += 60_000;
+        first.send("two");
+        first.send("three");
+
+        assertThat(run.read()).containsExactly("two", "three");
+        run.sweeper.sweep(true);
+        assertThat(run().read()).containsExactly("two", "three");
+    }
+
+    @Test
+    void aRepeatDoesNotProlongItsKey() throws Exception {
+        new Sender(hosts, 1, false).send("k");
+        hosts.now += 7 * DAY;
+        new Sender(hosts, 2, false).send("k", "behind it");
+        acknowledgeAll();
+        hosts.now += 2 * DAY;
+        new Sender(hosts, 3, false).send("k");
+
+        assertThat(run().read()).containsExactly("k");
+    }
+
+    @Test
+    void picksThatWaitForEachOtherAreGivenUp() throws Exception {
+        List<StoredLetter> one = List.of(first.send("k1"), first.send("k2"));
+        List<StoredLetter> other = List.of(again.send("k2"), again.send("k1"));
+        for (StoredLetter last : List.of(one.getLast(), other.getLast())) {
+            var copy = new Fact.Pick.Copy(
+                    1, Objects.requireNonNull(last.messages().getFirst().key()), new MessageName(last.stream(), 1));
+            hosts.new View().write(List.of(new Fact.Pick(last.position(), last.stream(), 1, 1, List.of(copy))));
+        }
+
+        assertThat(run().read()).containsExactlyInAnyOrder("k1", "k2");
+    }
+
+    @Test
+    void theFloorPassesNoStoredLetterAndNeedsAllHosts() throws Exception {
+        StoredLetter unread = new Sender(hosts, 1, false).send("unread");
+        hosts.now += 9 * DAY;
+        var deaf = new Run(hosts, 0);
+        deaf.sweeper.raiseFloor(hosts.now);
+        assertThat(deaf.ledger.<Long>think(Facts::floor)).isZero();
+
+        Run run = run();
+        run.sweeper.raiseFloor(hosts.now);
+
+        assertThat(run.ledger.<Long>think(Facts::floor))
+                .isEqualTo(unread.position().began());
+    }
+
+    @Test
+    void aLongRunForgetsWhatItLearnedLongBeforeTheFloor() throws Exception {
+        var key = new Key(1, 1, hosts.now, true);
+        Run run = run();
+        run.ledger.onWritten(List.of(new Fact.Done(List.of(key))));
+
+        for (int day = 0; day < 36; day++, hosts.now += DAY) {
+            run.sweeper.raiseFloor(hosts.now);
+            assertThat(run.ledger.isDone(key)).as("day " + day).isEqualTo(day < 34);
+        }
+    }
+
+    private Run repeatAnOldAckBesideALiar() throws StorageFailure {
+        hosts.hasLiar = true;
+        var one = new Run(hosts, 1);
+        one.storeAnswer(1, "q", "read");
+        one.read();
+        one.ack("q", 0);
+        new Run(hosts, 0).storeAnswer(2, "q", "unread", "behind it");
+        var third = new Run(hosts, 0);
+        assertThat(third.ack("q", 0)).isEqualTo(Acks.Result.DONE);
+        return third;
+    }
+
+    private void acknowledgeAll() throws StorageFailure {
+        Run run = run();
+        run.read();
+        for (Showing it : run.shown) run.ack(it);
+        run.sweeper.sweep(true);
+    }
+
+    private Run run() {
+        return new Run(hosts, NOBODY);
+    }
+}

@@ -1,0 +1,69 @@
+package org.hollowmere.mail.facts;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** One run of a mailbox, with its reader's connection. */
+final class Run {
+    final FakeHosts.View view;
+    final Ledger ledger;
+    final Sweeper sweeper;
+    final List<Showing> shown = new ArrayList<>();
+    Asker asker = Asker.UNKNOWN;
+    Reading reading;
+    private final FakeHosts hosts;
+
+    Run(FakeHosts hosts, int unheard) {
+        this.hosts = hosts;
+        view = hosts.new View();
+        view.unheard = unheard;
+        ledger = new Ledger(view, new Rows.InMemory(), false, new Random(hosts.now), _ -> {});
+        sweeper = new Sweeper(ledger);
+        reading = connect();
+    }
+
+    Reading connect() {
+        long since = hosts.now += 1000;
+        shown.clear();
+        asker = new Asker(1, since);
+        reading = new Reading(ledger, new Rows.InMemory(), asker, it -> it.sentAt() > since);
+        return reading;
+    }
+
+    List<Showing> readPage() throws StorageFailure {
+        List<Showing> page = reading.next(hosts.now);
+        reading.onGiven(new ArrayDeque<>(page.stream().map(Showing::name).toList()));
+        shown.addAll(page);
+        return page;
+    }
+
+    /** The texts that are new on this connection. */
+    List<String> read() throws StorageFailure {
+        var texts = new ArrayList<String>();
+        reading.poll();
+        for (List<Showing> page; !(page = readPage()).isEmpty(); )
+            page.forEach(it -> texts.add(Sender.textOf(it.part())));
+        return texts;
+    }
+
+    Acks.Result ack(Showing message) throws StorageFailure {
+        return ack(message.label().toString(), message.name().seq());
+    }
+
+    Acks.Result ack(String label, long seq) throws StorageFailure {
+        return Acks.write(ledger, List.of(Acks.Request.of(reading, label, seq)), hosts.now)
+                .results()
+                .getFirst();
+    }
+
+    /** Stores an answer to a stream of this connection's, as the mailbox does. */
+    void storeAnswer(long stream, String label, String... texts) throws StorageFailure {
+        reading.labels().open(label);
+        StoredLetter letter =
+                new Sender(hosts, stream, false).answering(asker, label).write(true, texts);
+        ledger.write(List.of(ledger.labelFor(letter, label)));
+        hosts.store(letter, view.unheard);
+    }
+}
