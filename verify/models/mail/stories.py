@@ -206,7 +206,20 @@ def what_follows_is_shown_under_another_label() -> None:
     s.expect(2)
 
 
+def a_key_outlives_its_letter() -> None:
+    s = Story()
+    s.post("first", "k")
+    first = s.read()
+    s.ack_last(first, first)
+    s.sweep()
+    s.day += 5
+    s.sweep()
+    s.post("again", "k")
+    s.expect(0)
+
+
 STORIES = [
+    a_key_outlives_its_letter,
     a_liar_hides_that_a_label_was_used,
     what_follows_is_shown_under_another_label,
     liar_splits_an_election,

@@ -49,7 +49,7 @@ public record Parcel(
 
     private static final int BYTES_ON_DISK = 8 << 10;
 
-    /** @param digest of its key, or empty */
+    /** Its digest is empty if it has no key. */
     public record Letter(long seq, byte[] digest, byte[] data) {
         private static Letter read(WireReader in) throws Malformed {
             var it = new Letter(in.i64(), in.bytes(in.u8()), Encoding.longBlob(in, Message.MAX_DATA));

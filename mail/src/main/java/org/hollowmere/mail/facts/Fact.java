@@ -49,8 +49,8 @@ public sealed interface Fact {
     record Ack(List<Entry> entries) implements Fact {
         /**
          * One stream is acknowledged up to {@code seq}.
- *
- * @param sentBy it reaches only letters that were sent by this time
+         *
+         * @param sentBy it reaches only letters that were sent by this time
          * @param isExact whether it names its own message for certain. Otherwise it passes that one too, as it does those before it.
          * @param label 0, or a hash of the reader's label that was taken to mean this stream. It then counts only
          *     while no other stream is known to have had that label before.

@@ -34,8 +34,8 @@ public final class Ledger {
 
     /**
      * It knows nothing yet.
- *
- * @param isOneCopy whether the store is a file, which has no other reader. Its order then stands for picks and skips.
+     *
+     * @param isOneCopy whether the store is a file, which has no other reader. Its order then stands for picks and skips.
      * @param onDone is told of the keys that it learns to be done, each once
      */
     public Ledger(FactStore store, Rows rows, boolean isOneCopy, RandomGenerator random, Consumer<List<Key>> onDone) {
