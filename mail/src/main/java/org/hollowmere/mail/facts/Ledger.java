@@ -33,6 +33,8 @@ public final class Ledger {
     private long picks;
 
     /**
+     * It knows nothing yet.
+     *
      * @param isOneCopy whether the store is a file, which has no other reader. Its order then stands for picks and skips.
      * @param onDone is told of the keys that it learns to be done, each once
      */
