@@ -108,6 +108,23 @@ final class DrawnMailStory {
         return this;
     }
 
+    /** Each router opens the mailbox, and is killed a little later each time, so at every round trip of the upgrade. */
+    DrawnMailStory killedInTheUpgrade() throws IOException {
+        List<MailRouter> owners = routers.getFirst().hasFile() ? routers.subList(0, 1) : routers;
+        for (double seconds = 0.4; seconds < 12; seconds += 0.8) {
+            owners.forEach(it -> it.open(Placement.AS_BEFORE));
+            world.sleep(seconds);
+            owners.forEach(MailRouter::restart);
+        }
+        return this;
+    }
+
+    /** Takes no more steps. */
+    DrawnMailStory atItsEnd() {
+        step = STEPS;
+        return this;
+    }
+
     /** Takes some of the steps, and kills every machine, whatever it is doing. */
     Handover begin() throws Exception {
         mischief = Mischief.ofClocks(world, model);

@@ -57,14 +57,24 @@ class MailSearchTest {
     }
 
     private static void end(Handover handover) throws Exception {
-        World.resume(
-                handover, world -> new DrawnMailStory(world, handover).hostile().tell());
+        World.resume(handover, world -> {
+            var story = new DrawnMailStory(world, handover).hostile();
+            (handover.number("seed") % 3 == 0 ? story.killedInTheUpgrade() : story).tell();
+        });
     }
 
     @Test
     void confirmedMailStaysUntilItsAckAndNeverComesBackHoweverManyRoutersHaveIt() throws Exception {
         var showings = new ArrayList<Integer>();
         for (int i = 1; i <= 12; i++) World.run(Seeds.of(i), world -> showings.add(new DrawnMailStory(world).tell()));
+        assertThat(showings).anyMatch(count -> count > 50);
+    }
+
+    @Test
+    void norDoesALiarOrAWrongClockLoseAny() throws Exception {
+        var showings = new ArrayList<Integer>();
+        for (int i = 13; i <= 24; i++)
+            World.run(Seeds.of(i), world -> showings.add(new DrawnMailStory(world).hostile().tell()));
         assertThat(showings).anyMatch(count -> count > 50);
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.facts.Fact;
@@ -27,6 +28,12 @@ final class FactWriter {
 
     void add(Fact fact) throws StorageFailure {
         add(fact, 0);
+    }
+
+    /** Of a stored parcel in a file, which keeps a label's text only as long as that. */
+    void addToFile(Fact.Label label) throws StorageFailure {
+        add(FileMail.textOf(label));
+        add(label.withoutText());
     }
 
     /** The oldest first. */
@@ -59,10 +66,14 @@ final class FactWriter {
 
     private void add(Fact fact, long seconds) throws StorageFailure {
         byte[] body = FactFormat.toItem(fact, () -> Position.START).body();
-        if (bytes + body.length > Storage.MAX_BYTES || items.size() == Storage.MAX_RECORDS) write();
-        items.add(FactFormat.toItem(
+        add(FactFormat.toItem(
                 fact, () -> new Position(seconds, Bytes.i64(Suite.hash("mail upgrade", body), 0), 0)));
-        bytes += body.length;
+    }
+
+    private void add(Item item) throws StorageFailure {
+        if (bytes + item.body().length > Storage.MAX_BYTES || items.size() == Storage.MAX_RECORDS) write();
+        items.add(item);
+        bytes += item.body().length;
     }
 
     private void write() throws StorageFailure {

@@ -215,7 +215,7 @@ public final class OldRecords implements AutoCloseable {
                 "SELECT letter, label, stream, last, " + lastUse.formatted("it.label_hash")
                         + " FROM letters it WHERE label_hash != 0",
                 row -> label(OldPins.position(row), row.getString(2), row.getLong(3), row.getLong(4), row.getLong(5)),
-                out::add);
+                isRemote ? out::add : out::addToFile);
         tables.forEach(
                 "SELECT label, coalesce(stream, stream_hash),"
                         + " iif(label IN (SELECT label_hash FROM letters), " + lastUse.formatted("it.label") + ", at)"
@@ -229,7 +229,7 @@ public final class OldRecords implements AutoCloseable {
                 out::add);
     }
 
-    private static Fact label(Position letter, String label, long stream, long last, long at) {
+    private static Fact.Label label(Position letter, String label, long stream, long last, long at) {
         return new Fact.Label(letter, label, stream, last, at - at % HALF_A_DAY_MILLIS, List.of());
     }
 

@@ -1,2 +1,2 @@
-/** Reads the mail files of earlier releases. It uses {@code box}. */
+/** Reads what earlier releases stored: their mail files, and their notes and keys in a file or at hosts. It uses {@code box}. */
 package org.hollowmere.mail.upgrade;

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """make.py CHECKOUT OUT: has that checkout's routers fill a mailbox, kills its router, and keeps the files in OUT.
 
-The folders beside this script were made by the commits that they are named for. OldMailTest says what they hold.
+The folders beside this script were made by the commits that they are named for. OldMailTest and OldRecordsTest read them.
 """
 
 import base64
@@ -46,8 +46,8 @@ class Application:
         self.call("send", stream=stream, data=base64.b64encode(text.encode()).decode(), **fields)
 
 
-def fill(network: pathlib.Path) -> None:
-    box = Application(network / "11", name="box", mailbox=True)
+def fill(network: pathlib.Path, must_choose: bool) -> None:
+    box = Application(network / "11", name="box", mailbox=True, **({"one_copy": True} if must_choose else {}))
     payer = Application(network / "10", name="payer")
     for text, key in ("read", "a"), ("first", "b"), ("repeated", "a"), ("long " * 20_000, "c"), ("", None):
         payer.send("s", text, to=box.address, **({"key": key} if key else {}))
@@ -67,7 +67,7 @@ def main(checkout: pathlib.Path, out: pathlib.Path) -> None:
         network = pathlib.Path(folder)
         subprocess.run([checkout / "hollowmere", "testnet", "up", "--routers", "12", "--dir", network], check=True)
         try:
-            fill(network)
+            fill(network, "one_copy" in (checkout / "docs/application-socket.md").read_text())
             os.kill(int((network / "11/pid").read_text()), signal.SIGKILL)
             for part in "mail", "destinations":
                 shutil.copytree(network / "11" / part, out / part)
