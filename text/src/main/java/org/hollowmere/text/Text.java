@@ -1,5 +1,7 @@
 package org.hollowmere.text;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -9,15 +11,19 @@ import java.time.format.FormatStyle;
 import java.util.Map;
 import java.util.ResourceBundle;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Every word that sources and journalists are shown, from {@code text.properties} or a translation beside it. */
+/** Every word that sources and journalists are shown, from the property files beside this class or their translations. */
 public final class Text {
-    private static final ResourceBundle BUNDLE = ResourceBundle.getBundle(Text.class.getPackageName() + ".text");
+    private static final Map<String, String> TEXTS = Stream.of("text", "cleaning")
+            .map(name -> ResourceBundle.getBundle(Text.class.getPackageName() + "." + name))
+            .flatMap(bundle -> bundle.keySet().stream().map(key -> Map.entry(key, bundle.getString(key))))
+            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
     private Text() {}
 
     public static String of(String key, Object... arguments) {
-        return BUNDLE.getString(key).formatted(arguments);
+        return requireNonNull(TEXTS.get(key), key).formatted(arguments);
     }
 
     /** From the keys {@code problem_KEY} and {@code problem_KEY_hint}. */
@@ -27,9 +33,9 @@ public final class Text {
 
     /** A hint that speaks of options or commands has other words for a page, under {@code page_problem_KEY_hint}. */
     public static String hintForPage(Problem problem) {
-        return BUNDLE.keySet().stream()
-                .filter(key -> key.endsWith("_hint") && BUNDLE.containsKey("page_" + key))
-                .filter(key -> BUNDLE.getString(key).equals(problem.hint()))
+        return TEXTS.keySet().stream()
+                .filter(key -> key.endsWith("_hint") && TEXTS.containsKey("page_" + key))
+                .filter(key -> problem.hint().equals(TEXTS.get(key)))
                 .findFirst()
                 .map(key -> of("page_" + key))
                 .orElse(problem.hint());
@@ -37,7 +43,7 @@ public final class Text {
 
     /** For templates. */
     public static Map<String, String> all() {
-        return BUNDLE.keySet().stream().collect(Collectors.toMap(key -> key, BUNDLE::getString));
+        return TEXTS;
     }
 
     /** A stranger's text, without what could drive a terminal or reorder what follows it. */
