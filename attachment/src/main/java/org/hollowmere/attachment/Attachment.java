@@ -12,9 +12,8 @@ public interface Attachment {
     /** Exactly {@code length} bytes. */
     byte[] read(long offset, int length) throws IOException;
 
-    /** Whether this is a copy whose metadata has been removed. */
-    default boolean isCleaned() {
-        return false;
+    default Treatment treatment() {
+        return Treatment.UNTOUCHED;
     }
 
     default InputStream stream() {
@@ -48,8 +47,8 @@ public interface Attachment {
         }
 
         @Override
-        public boolean isCleaned() {
-            return content.isCleaned();
+        public Treatment treatment() {
+            return content.treatment();
         }
 
         @Override

@@ -7,7 +7,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.cleaner.formats.Report;
+import org.hollowmere.cleaner.formats.Verdict;
 
 /** A cleaned file. It is in this process's memory, outside the heap, so it goes however the program ends. */
 public final class CleanedCopy implements Attachment {
@@ -16,13 +18,12 @@ public final class CleanedCopy implements Attachment {
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
     private final String ending;
-    private final boolean whole;
+    private final Treatment treatment;
 
-    /** It is {@code whole} unless it has a part that could not be checked. */
-    CleanedCopy(Report.Listed listed, boolean whole) {
+    CleanedCopy(Report.Listed listed, Verdict verdict) {
         bytes = arena.allocate(listed.length());
         ending = listed.ending();
-        this.whole = whole;
+        treatment = verdict == Verdict.CLEANED ? Treatment.CLEANED : Treatment.PARTLY_CLEANED;
     }
 
     @Override
@@ -31,8 +32,8 @@ public final class CleanedCopy implements Attachment {
     }
 
     @Override
-    public boolean isCleaned() {
-        return whole;
+    public Treatment treatment() {
+        return treatment;
     }
 
     @Override

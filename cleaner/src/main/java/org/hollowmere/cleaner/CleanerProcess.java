@@ -86,7 +86,7 @@ final class CleanerProcess implements AutoCloseable {
             var output = new DataInputStream(process.getInputStream());
             Report report = report();
             for (Report.Listed listed : report.copies()) {
-                copies.add(new CleanedCopy(listed, report.verdict() == Verdict.CLEANED));
+                copies.add(new CleanedCopy(listed, report.verdict()));
                 copies.getLast().fill(output);
             }
             return new Screening(report, version, copies);

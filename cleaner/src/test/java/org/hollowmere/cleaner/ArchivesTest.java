@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import javax.imageio.ImageIO;
 import org.hollowmere.attachment.Attachment;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.cleaner.formats.Verdict;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -81,7 +82,7 @@ class ArchivesTest {
     void withAMemberOfAnUnknownKindItIsNotCalledCleaned() throws IOException {
         try (Screening screening = screen(zip("ledger.dat", "\1\2\3"))) {
             assertThat(members(bytesOf(screening)).get("file-1.bin")).containsExactly(1, 2, 3);
-            assertThat(screening.cleaned().orElseThrow().isCleaned()).isFalse();
+            assertThat(screening.cleaned().orElseThrow().treatment()).isEqualTo(Treatment.PARTLY_CLEANED);
             assertThat(screening.outcome()).contains("will be sent as it is");
         }
     }

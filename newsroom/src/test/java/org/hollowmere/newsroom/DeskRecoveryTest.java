@@ -16,6 +16,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
@@ -311,7 +312,7 @@ class DeskRecoveryTest {
             var key = new FilesKey(new Seed(new byte[Seed.SIZE]), today, today + 1, 1000);
             var files = UndecryptableFiles.under(key, hosts.newsroom());
             Upload.store(hosts, files.item(), _ -> files.chunk(), Upload.ProgressListener.NONE);
-            var listed = List.of(new Letter.Attachment("a", key.length(), false));
+            var listed = List.of(new Letter.Attachment("a", key.length(), Treatment.UNTOUCHED));
             var tip = new Letter(stranger.thread(), null, 0, 0, today, "", listed, FilesLink.of(key, files.item()));
             newsroom.sendWithFilesOf(tip, stranger, "junk");
 

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.SavedFiles;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.Export;
@@ -95,6 +97,22 @@ class SavingTest {
         assertThat(saved()).containsExactlyInAnyOrder("answers", "questions");
     }
 
+    @Test
+    void theDeskSaysWhatWasDoneToEachFile() throws Exception {
+        newsroom.send(
+                source,
+                "files",
+                file("a.txt", "a"),
+                new Treated("b.txt", Treatment.CLEANED),
+                new Treated("c.txt", Treatment.PARTLY_CLEANED));
+        newsroom.sync(ada);
+        Export.write(ada, thread, folder);
+
+        assertThat(Files.readString(folder.resolve(Export.TRANSCRIPT)).replaceAll("\\s+", " "))
+                .contains("b.txt (cleaned)", "c.txt (partly cleaned)", "a.txt")
+                .doesNotContain("a.txt (");
+    }
+
     private void send(String text) throws Exception {
         newsroom.send(source, text);
         newsroom.sync(ada);
@@ -116,6 +134,18 @@ class SavingTest {
 
     private static FakeNewsroom.InMemory file(String name, String text) {
         return new FakeNewsroom.InMemory(name, text.getBytes(UTF_8));
+    }
+
+    private record Treated(String name, Treatment treatment) implements Attachment {
+        @Override
+        public long length() {
+            return 1;
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            return new byte[length];
+        }
     }
 
     private static final class Unseen implements ReplyExport.Display {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.Letter;
@@ -49,7 +50,7 @@ public final class JoinedFiles implements FilesKey.Plaintext {
 
     public List<Letter.Attachment> list() {
         return files.stream()
-                .map(file -> new Letter.Attachment(file.name(), file.length(), file.isCleaned()))
+                .map(file -> new Letter.Attachment(file.name(), file.length(), file.treatment()))
                 .toList();
     }
 
@@ -61,9 +62,10 @@ public final class JoinedFiles implements FilesKey.Plaintext {
                 files.stream()
                         .sorted(Comparator.comparing(Attachment::name, FileNames::compare))
                         .map(file -> Text.of(
-                                file.isCleaned() ? "sent_file_cleaned" : "sent_file",
+                                file.treatment() == Treatment.UNTOUCHED ? "sent_file" : "sent_file_marked",
                                 file.name(),
-                                Text.size(file.length())))
+                                Text.size(file.length()),
+                                file.treatment().mark()))
                         .collect(Collectors.joining(", ")));
     }
 

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -44,19 +45,22 @@ public record Letter(
      * One of the letter's files.
      *
      * @param name whatever the author chose: never use it as a path
-     * @param cleaned whether the author says that this is a copy without the file's metadata
+     * @param treatment on the author's word
      */
-    public record Attachment(String name, long length, boolean cleaned) {
+    public record Attachment(String name, long length, Treatment treatment) {
         static Attachment read(WireReader in, ItemFormat format) throws Malformed {
             String name = Encoding.text(in, MAX_FILE_NAME_BYTES);
             long length = in.i64();
             if (length < 0 || length > Manifest.MAX_LENGTH) throw new Malformed("an attachment is too long");
-            return new Attachment(name, length, format != ItemFormat.EARLY_1 && in.flag());
+            int treatment = format == ItemFormat.EARLY_1 ? 0 : in.u8();
+            if (treatment >= Treatment.values().length) throw new Malformed("unknown treatment of an attachment");
+            return new Attachment(name, length, Treatment.values()[treatment]);
         }
 
+        @SuppressWarnings("EnumOrdinal") // The order is part of the format.
         void write(WireWriter out, ItemFormat format) {
             out.blob(name.getBytes(UTF_8)).i64(length);
-            if (format != ItemFormat.EARLY_1) out.flag(cleaned);
+            if (format != ItemFormat.EARLY_1) out.u8(treatment.ordinal());
         }
 
         @Override

@@ -111,8 +111,11 @@ public final class Export {
         text.append(stored.heading()).append('\n');
         text.append(Wrapping.layOut(Text.printable(letter.text()).indent(MARGIN.length()), MARGIN, columns));
         saved.byNumber.forEach((i, file) -> {
-            String cleaned = letter.attachments().get(i).cleaned() ? " (" + Text.of("desk_cleaned") + ")" : "";
-            text.append(Wrapping.layOut(Text.of("desk_saved_file", file) + cleaned, MARGIN, columns))
+            String mark = letter.attachments().get(i).treatment().mark();
+            text.append(Wrapping.layOut(
+                            Text.of("desk_saved_file", file) + (mark.isEmpty() ? "" : " (" + mark + ")"),
+                            MARGIN,
+                            columns))
                     .append('\n');
         });
         FilesLink link = letter.files();

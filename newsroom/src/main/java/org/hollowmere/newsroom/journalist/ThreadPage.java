@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
 import org.hollowmere.newsroom.format.FilesLink;
@@ -194,9 +195,13 @@ final class ThreadPage implements AutoCloseable {
         values.put("has_files", link != null);
         if (link != null)
             values.putAll(describeFiles(letter, link, stored.marks().contains(Mark.FILES_LOST)));
-        values.put(
-                "any_cleaned",
-                !letter.isReply() && letter.attachments().stream().anyMatch(Letter.Attachment::cleaned));
+        List<Treatment> treatments = letter.isReply()
+                ? List.of()
+                : letter.attachments().stream()
+                        .map(Letter.Attachment::treatment)
+                        .toList();
+        values.put("any_cleaned", treatments.stream().anyMatch(each -> each != Treatment.UNTOUCHED));
+        values.put("any_partly_cleaned", treatments.contains(Treatment.PARTLY_CLEANED));
         values.put("never_confirmed", stored.marks().contains(Mark.NEVER_CONFIRMED));
         values.put("reply_missing", copies.anyHas(Mark.REPLY_MISSING));
         values.put("unconfirmed", inbox.outbox().isUnconfirmed(stored.id()));

@@ -19,7 +19,14 @@ public final class FileRows {
                 letter.attachments().stream().map(Letter.Attachment::name).toList())) {
             Letter.Attachment file = letter.attachments().get(rows.size());
             rows.add(Json.object(
-                    "file", name, "number", rows.size(), "size", Text.size(file.length()), "cleaned", file.cleaned()));
+                    "file",
+                    name,
+                    "number",
+                    rows.size(),
+                    "size",
+                    Text.size(file.length()),
+                    "treatment",
+                    file.treatment().mark()));
         }
         rows.sort(Comparator.comparing(row -> String.valueOf(row.get("file")), FileNames::compare));
         return rows;

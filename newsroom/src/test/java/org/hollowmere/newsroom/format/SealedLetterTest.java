@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.List;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -108,7 +109,7 @@ class SealedLetterTest {
                 0,
                 Example.DAY,
                 "",
-                List.of(new Letter.Attachment("a", 0, false)),
+                List.of(new Letter.Attachment("a", 0, Treatment.UNTOUCHED)),
                 link);
         assertDoesNotOpen(SealedLetter.tip(letter, Example.SOURCE, Example.directory(), false, Example.random("tip")));
     }
@@ -161,8 +162,8 @@ class SealedLetterTest {
     }
 
     private static Item tipOf(String text, int files) throws Exception {
-        var attachments =
-                Collections.nCopies(files, new Letter.Attachment("n".repeat(Letter.MAX_FILE_NAME_BYTES), 0, false));
+        var attachments = Collections.nCopies(
+                files, new Letter.Attachment("n".repeat(Letter.MAX_FILE_NAME_BYTES), 0, Treatment.UNTOUCHED));
         FilesLink link = files == 0 ? null : new FilesLink(new FilesKey(Example.seed(1), 1, 2, 0), new byte[32]);
         var letter = new Letter(Example.SOURCE.thread(), null, 0, 0, Example.DAY, text, attachments, link);
         return SealedLetter.tip(letter, Example.SOURCE, Example.directory(), false, Example.random("tip"));

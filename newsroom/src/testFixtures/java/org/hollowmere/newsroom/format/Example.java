@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
@@ -107,7 +108,7 @@ final class Example {
     }
 
     static Letter tipLetter() throws IOException {
-        var attachments = List.of(new Letter.Attachment("ledger.csv", FILES.length(), false));
+        var attachments = List.of(new Letter.Attachment("ledger.csv", FILES.length(), Treatment.UNTOUCHED));
         return new Letter(
                 SOURCE.thread(), null, 0, 0, DAY, "The ledger is real.", attachments, FilesLink.of(FILES, files()));
     }

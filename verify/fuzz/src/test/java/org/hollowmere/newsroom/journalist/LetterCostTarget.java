@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.TreeMap;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.fuzz.Input;
@@ -48,7 +49,7 @@ public final class LetterCostTarget implements Target {
     }
 
     private static Letter letterOf(String start, String pattern) {
-        var file = new Letter.Attachment(fill(start, pattern, Letter.MAX_FILE_NAME_BYTES), 0, false);
+        var file = new Letter.Attachment(fill(start, pattern, Letter.MAX_FILE_NAME_BYTES), 0, Treatment.UNTOUCHED);
         String text = fill(start, pattern, Letter.MAX_TEXT_BYTES);
         return new Letter(THREAD, null, 0, 0, 0, text, Collections.nCopies(Letter.MAX_ATTACHMENTS, file), FILES);
     }
