@@ -28,6 +28,8 @@ import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
+import org.hollowmere.daemon.health.HostHealth;
+import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.mail.Mailboxes;
@@ -89,10 +91,9 @@ public final class Daemon implements AutoCloseable {
         Sites sites = Apps.start(settings.apps(), role.maxAddresses(), loop, directory, memory, crypto);
         Optional<NewsroomHost> host = openNewsroomHost(settings.apps());
         Optional<MailHost> mailHost = openMailHost(settings.apps());
-        Supplier<List<String>> hostWarnings =
-                () -> Stream.of(host.map(NewsroomHost::warnings), mailHost.map(MailHost::warnings))
-                        .flatMap(warnings -> warnings.orElse(List.of()).stream())
-                        .toList();
+        Supplier<List<HostHealth>> hosts = () -> Stream.of(host.map(Daemon::health), mailHost.map(MailHost::health))
+                .flatMap(Optional::stream)
+                .toList();
         api = ApiServer.open(
                 new Services(
                         loop,
@@ -102,15 +103,14 @@ public final class Daemon implements AutoCloseable {
                         Outbox.Host.of(loop, arrivals),
                         mailboxes,
                         sites,
-                        hostWarnings,
-                        () -> mailHost.map(MailHost::state),
+                        hosts,
                         traffic,
                         role,
                         settings.testnet()),
                 memory);
         parts.push(api);
         Integer consolePort = settings.apps().consolePort();
-        if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
+        if (consolePort != null) openConsole(consolePort, settings, hosts, () -> host.flatMap(NewsroomHost::status));
     }
 
     public static Daemon start(Settings settings) throws Problem {
@@ -208,6 +208,13 @@ public final class Daemon implements AutoCloseable {
         return Optional.of(host);
     }
 
+    private static HostHealth health(NewsroomHost host) {
+        return host.status()
+                .map(it -> new HostHealth(
+                        HostHealth.Kind.NEWSROOM, it.state(), it.inTrouble(), it.percentFull(), host.warnings()))
+                .orElseGet(() -> HostHealth.starting(HostHealth.Kind.NEWSROOM, host.warnings()));
+    }
+
     private Optional<MailHost> openMailHost(AppSettings apps) throws Problem {
         if (apps.mailHost() == null) return Optional.empty();
         var host = new MailHost(apps.mailHost(), (long) apps.mailHostQuotaMib() << 20, directory, loop);
@@ -215,10 +222,13 @@ public final class Daemon implements AutoCloseable {
         return Optional.of(host);
     }
 
-    private void openConsole(int port, Settings settings, Supplier<Optional<NewsroomStatus>> host) throws Problem {
+    private void openConsole(
+            int port, Settings settings, Supplier<List<HostHealth>> hosts, Supplier<Optional<NewsroomStatus>> newsroom)
+            throws Problem {
         try {
-            parts.push(new Console(
-                    port, settings, loop, traffic, () -> mailboxes.problems().size(), host));
+            Supplier<Hosted> hosted = () ->
+                    new Hosted(mailboxes.problems().size(), mailboxes.warnings().size(), hosts.get());
+            parts.push(new Console(port, settings, loop, traffic, hosted, newsroom));
             LOG.info("The console is at http://127.0.0.1:{}/", port);
         } catch (IOException e) {
             throw Apps.cannotListen(port, "--console", e);

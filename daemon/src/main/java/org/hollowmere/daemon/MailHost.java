@@ -3,7 +3,7 @@ package org.hollowmere.daemon;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
+import org.hollowmere.daemon.health.HostHealth;
 import org.hollowmere.mail.hosts.MailPolicy;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
@@ -14,15 +14,14 @@ import org.hollowmere.store.host.StoreHost;
 import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
-/** A router's seat in a group of mail hosts. It tells the operator what is wrong, in the log and in {@code status}. */
+/** A router's seat in a group of mail hosts. It tells the operator what is wrong, in the log and by its {@link #health}. */
 final class MailHost implements AutoCloseable {
     private static final long LOOK_MILLIS = 2_000;
 
     private final RouterLoop loop;
     private final Worker worker;
     private final StoreHost host;
-    private List<String> warnings = List.of();
-    private String state = "starting";
+    private HostHealth health = HostHealth.starting(HostHealth.Kind.MAIL, List.of());
 
     MailHost(Path keyFile, long quotaBytes, DataDirectory directory, RouterLoop loop) throws Problem {
         this.loop = loop;
@@ -33,12 +32,8 @@ final class MailHost implements AutoCloseable {
         loop.after(LOOK_MILLIS, this::look);
     }
 
-    String state() {
-        return state;
-    }
-
-    List<String> warnings() {
-        return warnings;
+    HostHealth health() {
+        return health;
     }
 
     @Override
@@ -51,12 +46,14 @@ final class MailHost implements AutoCloseable {
         worker.run(
                 host::status,
                 status -> {
-                    state = status.state().name().toLowerCase(Locale.ROOT);
                     List<String> now = status.warnings().stream()
                             .map(warning -> "The mail host: " + warning.text())
                             .toList();
-                    now.stream().filter(it -> !warnings.contains(it)).forEach(LoggerFactory.getLogger("store")::warn);
-                    warnings = now;
+                    now.stream()
+                            .filter(it -> !health.warnings().contains(it))
+                            .forEach(LoggerFactory.getLogger("store")::warn);
+                    health = new HostHealth(
+                            HostHealth.Kind.MAIL, status.state(), status.isInTrouble(), status.percentFull(), now);
                     loop.after(LOOK_MILLIS, this::look);
                 },
                 _ -> loop.after(LOOK_MILLIS, this::look));

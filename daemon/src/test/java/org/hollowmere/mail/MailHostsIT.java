@@ -67,6 +67,7 @@ class MailHostsIT {
                     .strip();
             NETWORK.restart(12, "--mail-host", newKey);
             Run.await("all three to serve", () -> operate(folder, "status").exitCode() == 0);
+            Run.await("the new host to say so", () -> statusOfHost(12).exitCode() == 0);
             Run.Result conflict = operate(backup, "status");
             assertThat(conflict.exitCode()).isNotZero();
             assertThat(conflict.err()).contains("host-4.key must not be started");
@@ -92,7 +93,13 @@ class MailHostsIT {
                 assertThat(owner.status().texts("warnings")).anyMatch(it -> it.contains("Fewer than two mail hosts"));
             }
             assertThat(operate(folder, "status").out()).contains("The group is closed", "silent");
+            Run.await("the last host to raise the alarm", () -> statusOfHost(12).exitCode() == 3);
+            assertThat(statusOfHost(12).out()).contains("Mail host     serving", "the group is closed");
         }
+    }
+
+    private static Run.Result statusOfHost(int router) throws Exception {
+        return Run.hollowmere("status", "--data", NETWORK.data(router));
     }
 
     private static String found(Path folder) throws Exception {

@@ -1,9 +1,9 @@
 package org.hollowmere.daemon.api;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.hollowmere.daemon.config.Role;
+import org.hollowmere.daemon.health.HostHealth;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.mail.Mailboxes;
@@ -22,8 +22,7 @@ public record Services(
         Outbox.Host forDrops,
         Mailboxes mailboxes,
         Sites sites,
-        Supplier<List<String>> hostWarnings,
-        Supplier<Optional<String>> mailHostState,
+        Supplier<List<HostHealth>> hosts,
         TrafficMeter traffic,
         Role role,
         boolean testnet) {}

@@ -11,6 +11,7 @@ import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.daemon.config.Version;
+import org.hollowmere.daemon.health.HostHealth;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.daemon.traffic.Totals;
 import org.hollowmere.daemon.traffic.Traffic;
@@ -30,7 +31,8 @@ final class StatusReport {
         counters.putAll(loop.counters());
         var warnings = new ArrayList<>(ErrorHints.on(status, loop));
         warnings.addAll(mailboxes.warnings());
-        warnings.addAll(services.hostWarnings().get());
+        List<HostHealth> hosts = services.hosts().get();
+        hosts.forEach(host -> warnings.addAll(host.warnings()));
 
         Traffic traffic = services.traffic().read();
         traffic.warning().ifPresent(warnings::add);
@@ -63,7 +65,9 @@ final class StatusReport {
                 "destinations",
                 destinations.stream().map(StatusReport::destination).toList());
         report.put("mailboxes", mailboxes.names());
-        services.mailHostState().get().ifPresent(state -> report.put("mail_host", state));
+        hosts.forEach(host ->
+                report.put(host.kind().word() + "_host", host.state().name().toLowerCase(Locale.ROOT)));
+        report.put("host_in_trouble", hosts.stream().anyMatch(HostHealth::inTrouble));
         report.put("warnings", warnings);
         report.put("counters", counters);
         return report;

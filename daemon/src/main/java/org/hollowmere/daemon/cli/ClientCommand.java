@@ -28,13 +28,18 @@ abstract class ClientCommand implements Callable<Integer> {
     /** Finds bad usage that no converter can, before the router is looked for. */
     void checkUsage() {}
 
+    /** Once {@link #talkTo} has returned. */
+    int exitStatus() {
+        return 0;
+    }
+
     @Override
     public final Integer call() throws Problem {
         checkUsage();
         try (Client router = connect()) {
             Thread.startVirtualThread(this::explainAnySleep);
             talkTo(router);
-            return 0;
+            return exitStatus();
         } catch (Refusal e) {
             throw failure(e.code(), new Problem("That failed: " + e.code() + ".", e.hint()));
         } catch (MailboxStopped e) {

@@ -7,8 +7,22 @@ import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 
-@Command(name = "status", description = "Show how the router is doing.")
+@Command(
+        name = "status",
+        description = {
+            "Show how the router is doing.",
+            "It exits with 1 if no router answers, and with 3 if a host on it cannot take mail."
+        })
 final class StatusCommand extends ClientCommand {
+    private static final int HOST_IN_TROUBLE = 3;
+
+    private boolean inTrouble;
+
+    @Override
+    int exitStatus() {
+        return inTrouble ? HOST_IN_TROUBLE : 0;
+    }
+
     @Override
     void talkTo(Client router) throws IOException, Problem {
         Fields status = router.status();
@@ -33,11 +47,13 @@ final class StatusCommand extends ClientCommand {
                         status.objects("destinations").size(),
                         tunnels.number("inbound"),
                         tunnels.number("outbound")));
-        // A router of an earlier release may still be running.
-        if (status.all().containsKey("traffic")) {
-            text.append("\nTraffic       ").append(traffic(status.object("traffic"), status.flag("listed")));
-            text.append("\nVersion       ").append(status.text("version"));
-        }
+        text.append("\nTraffic       ").append(traffic(status.object("traffic"), status.flag("listed")));
+        text.append("\nVersion       ").append(status.text("version"));
+        inTrouble = Boolean.TRUE.equals(status.all().get("host_in_trouble"));
+        if (status.all().containsKey("mail_host"))
+            text.append("\nMail host     ").append(host(status.text("mail_host")));
+        if (status.all().containsKey("newsroom_host"))
+            text.append("\nHost of tips  ").append(host(status.text("newsroom_host")));
         if (status.all().containsKey("sleep")) {
             text.append("\nSleep         ")
                     .append(
@@ -49,6 +65,10 @@ final class StatusCommand extends ClientCommand {
                 .forEach(name -> text.append("\nMailbox       ").append(name));
         status.texts("warnings").forEach(warning -> text.append("\n\n").append(warning));
         output.show(status.all(), text.toString());
+    }
+
+    private static String host(String state) {
+        return state.equals("ousted") ? "without a seat" : state.replace('_', ' ');
     }
 
     private static String traffic(Fields traffic, boolean listed) {

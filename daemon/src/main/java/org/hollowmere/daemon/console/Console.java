@@ -14,13 +14,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.node.Deadline;
@@ -58,27 +58,27 @@ public final class Console implements AutoCloseable {
 
     private final RouterLoop loop;
     private final TrafficMeter traffic;
-    private final IntSupplier mailboxesOffline;
+    private final Supplier<Hosted> hosted;
     private final Supplier<Optional<NewsroomStatus>> host;
     private final AllowedUsers users;
     private final Page page;
     private final HttpServer server;
     private volatile SampleHistory history;
 
-    /** Before the loop starts. {@code mailboxesOffline} is asked on the router's thread. */
+    /** Before the loop starts. {@code hosted} is asked on the router's thread. */
     public Console(
             int port,
             Settings settings,
             RouterLoop loop,
             TrafficMeter traffic,
-            IntSupplier mailboxesOffline,
+            Supplier<Hosted> hosted,
             Supplier<Optional<NewsroomStatus>> host)
             throws IOException, Problem {
         users = AllowedUsers.of(settings.apps().allowedUsers(), loop);
         this.host = host;
         this.loop = loop;
         this.traffic = traffic;
-        this.mailboxesOffline = mailboxesOffline;
+        this.hosted = hosted;
         page = new Page(settings, loop.now());
         history = new SampleHistory(List.of(sample()));
         BOUNDS.forEach(System::setProperty);
@@ -102,7 +102,7 @@ public final class Console implements AutoCloseable {
         RouterStatus status = loop.router().status();
         var counters = new TreeMap<>(status.counters());
         counters.putAll(loop.counters());
-        return new Sample(loop.now(), status, counters, mailboxesOffline.getAsInt(), traffic.read());
+        return new Sample(loop.now(), status, counters, hosted.get(), traffic.read());
     }
 
     private void serve(HttpExchange exchange) throws IOException {

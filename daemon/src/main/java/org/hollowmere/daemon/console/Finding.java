@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.api.ErrorHints;
+import org.hollowmere.daemon.health.HostHealth;
+import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.node.Destinations;
 
 /** One thing about a router's health, in plain words, and what to do about it. */
@@ -16,6 +18,7 @@ record Finding(Level level, String title, String advice) {
 
     private static final long STALLED_MILLIS = 4 * SampleHistory.INTERVAL_MILLIS;
     private static final long JOINING_MILLIS = 10_000;
+    private static final String SEE_STATUS = "Run `hollowmere status`, which says which one and why.";
 
     enum Level {
         GOOD,
@@ -24,7 +27,7 @@ record Finding(Level level, String title, String advice) {
         TROUBLE
     }
 
-    /** Always reports on the network, reachability and the clock; on the rest only if something is wrong. */
+    /** Always reports on the network, reachability, the clock and any host; on the rest only if something is wrong. */
     static List<Finding> all(SampleHistory history, long now) {
         RouterStatus status = history.latest().status();
         var findings = new ArrayList<>(List.of(network(history), role(status), clock(status)));
@@ -34,10 +37,11 @@ record Finding(Level level, String title, String advice) {
                     "The router has stopped responding",
                     "Everything below is out of date. Check the machine's load and the router's log, and restart it."));
         }
-        if (history.latest().mailboxesOffline() > 0) {
-            findings.add(new Finding(
-                    Level.TROUBLE, "A mailbox is offline", "Run `hollowmere status`, which says which one and why."));
-        }
+        Hosted hosted = history.latest().hosted();
+        hosted.hosts().forEach(host -> findings.add(host(host)));
+        if (hosted.mailboxesOffline() > 0) findings.add(new Finding(Level.TROUBLE, "A mailbox is offline", SEE_STATUS));
+        else if (hosted.mailboxWarnings() > 0)
+            findings.add(new Finding(Level.WARNING, "A mailbox needs attention", SEE_STATUS));
         if (ErrorHints.hasDuplicate(status)) {
             findings.add(
                     new Finding(Level.TROUBLE, "An address is online at two routers", Destinations.DUPLICATE_WARNING));
@@ -67,6 +71,15 @@ record Finding(Level level, String title, String advice) {
         return history.spanMillis() < JOINING_MILLIS
                 ? new Finding(Level.NOTE, "Joining the network", "This takes a few seconds.")
                 : new Finding(Level.TROUBLE, "The router cannot send or receive", ErrorHints.whyNotReady(status));
+    }
+
+    private static Finding host(HostHealth host) {
+        String name = "The " + host.kind().word() + " host ";
+        String advice = String.join(" ", host.warnings());
+        if (host.inTrouble())
+            return new Finding(Level.TROUBLE, name + "cannot take mail", advice.isEmpty() ? "It is starting." : advice);
+        if (!advice.isEmpty()) return new Finding(Level.WARNING, name + "needs attention", advice);
+        return new Finding(Level.GOOD, name + "serves", "It uses " + host.percentFull() + "% of its quota.");
     }
 
     private static Finding role(RouterStatus status) {

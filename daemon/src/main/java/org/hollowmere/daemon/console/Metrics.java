@@ -18,6 +18,7 @@ import java.util.Optional;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.config.Version;
+import org.hollowmere.daemon.health.HostHealth;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.daemon.traffic.Totals;
 import org.hollowmere.daemon.traffic.Traffic;
@@ -30,7 +31,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static byte[] render(Sample sample, Optional<NewsroomStatus> host, long now) throws IOException {
+    static byte[] render(Sample sample, Optional<NewsroomStatus> newsroom, long now) throws IOException {
         RouterStatus status = sample.status();
         long unready = status.destinations().stream().filter(it -> !it.ready()).count();
         var metrics = new ArrayList<>(List.of(
@@ -63,14 +64,22 @@ final class Metrics {
                         "Destinations open on this router.",
                         status.destinations().size()),
                 gauge("destinations_not_ready", "Destinations that lack tunnels or cannot be found.", (double) unready),
-                gauge("mailboxes_offline", "Mailboxes that are damaged or lack tunnels.", sample.mailboxesOffline()),
+                gauge(
+                        "mailboxes_offline",
+                        "Mailboxes that are damaged or lack tunnels.",
+                        sample.hosted().mailboxesOffline()),
+                gauge(
+                        "mailbox_warnings",
+                        "Number of warnings about mailboxes in `hollowmere status`.",
+                        sample.hosted().mailboxWarnings()),
                 gauge(
                         "sample_age_seconds",
                         "Age of these metrics. It is under 6 unless the event loop has stalled.",
                         (now - sample.at()) / 1e3)));
         metrics.add(version());
         metrics.addAll(ofTraffic(sample.traffic()));
-        host.map(Metrics::ofHost).ifPresent(metrics::addAll);
+        sample.hosted().hosts().forEach(each -> metrics.addAll(ofHost(each)));
+        newsroom.map(Metrics::ofNewsroom).ifPresent(metrics::addAll);
         sample.counters()
                 .forEach((name, value) -> metrics.add(
                         counter(name, "Total since the router started: " + name.replace('_', ' ') + ".", value)));
@@ -106,22 +115,28 @@ final class Metrics {
         return metrics;
     }
 
+    private static List<MetricSnapshot> ofHost(HostHealth host) {
+        String kind = host.kind().word();
+        return List.of(
+                flag(kind + "_host_in_trouble", "Whether this host should confirm mail, and cannot.", host.inTrouble()),
+                gauge(kind + "_full_ratio", "Fraction of the host's disk quota in use.", host.percentFull() / 100.0),
+                gauge(
+                        kind + "_warnings",
+                        "Number of the host's warnings in `hollowmere status`.",
+                        host.warnings().size()));
+    }
+
     /** None of these counts stored items, since a monitoring system would then record when each tip came. */
-    private static List<MetricSnapshot> ofHost(NewsroomStatus host) {
+    private static List<MetricSnapshot> ofNewsroom(NewsroomStatus host) {
         return List.of(
                 flag(
                         "newsroom_caught_up",
                         "Whether this host has copied every item from the other hosts.",
                         host.caughtUp()),
                 gauge(
-                        "newsroom_full_ratio",
-                        "Fraction of the newsroom's disk quota in use.",
-                        host.percentFull() / 100.0),
-                gauge(
                         "newsroom_roster_days_left",
                         "Days until the roster expires and sources can no longer write.",
                         host.rosterDaysLeft()),
-                gauge("newsroom_warnings", "Number of the host's warnings in `hollowmere status`.", host.warnings()),
                 flag(
                         "newsroom_unseen_mail_expiring",
                         "Whether mail that no desk has fetched in full is within a week of its date, or past it.",

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.console;
 
 import java.util.Map;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.daemon.traffic.Traffic;
 
 /**
@@ -10,7 +11,7 @@ import org.hollowmere.daemon.traffic.Traffic;
  * @param at monotonic milliseconds
  * @param counters the router's and its driver's
  */
-record Sample(long at, RouterStatus status, Map<String, Long> counters, int mailboxesOffline, Traffic traffic) {
+record Sample(long at, RouterStatus status, Map<String, Long> counters, Hosted hosted, Traffic traffic) {
     long count(String counter) {
         return counters.getOrDefault(counter, 0L);
     }

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.store.protocol.Standing.State.SERVING;
 
 import java.time.Instant;
 import java.util.List;
@@ -9,6 +10,8 @@ import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.health.HostHealth;
+import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.daemon.traffic.Totals;
 import org.hollowmere.daemon.traffic.Traffic;
@@ -33,7 +36,8 @@ class PageTest {
     @Test
     void notJoiningIsTroubleOnlyAfterAWhile() {
         RouterStatus isolated = status(false, Reachability.UNKNOWN, 0);
-        assertThat(render(new SampleHistory(List.of(new Sample(0, isolated, Map.of(), 0, Traffic.NONE))), 0))
+        assertThat(render(
+                        new SampleHistory(List.of(new Sample(0, isolated, Map.of(), Hosted.NOTHING, Traffic.NONE))), 0))
                 .contains("is starting");
         assertThat(after(isolated, Map.of())).contains("has a problem", "get newer contact cards");
     }
@@ -66,16 +70,30 @@ class PageTest {
     }
 
     @Test
+    void aHostThatCannotTakeMailIsAProblemOfItsRouter() {
+        for (HostHealth.Kind kind : HostHealth.Kind.values()) {
+            assertThat(with(new HostHealth(kind, SERVING, false, 4, List.of()))).contains("is healthy", "4% of");
+            assertThat(with(new HostHealth(kind, SERVING, false, 80, List.of("It is nearly full."))))
+                    .contains("needs attention", "It is nearly full.");
+            assertThat(with(new HostHealth(kind, SERVING, true, 4, List.of("The group is closed."))))
+                    .contains("has a problem", kind.word() + " host cannot take mail", "The group is closed.");
+        }
+    }
+
+    @Test
     void aStuckRouterIsNotShownAsHealthy() {
-        assertThat(render(new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0, Traffic.NONE))), MINUTE))
+        assertThat(render(
+                        new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), Hosted.NOTHING, Traffic.NONE))),
+                        MINUTE))
                 .contains("has a problem", "stopped responding");
     }
 
     @Test
     void aChartShowsTheRateAndTheHistoryIsBounded() {
-        var history = new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0, Traffic.NONE)));
+        var history = new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), Hosted.NOTHING, Traffic.NONE)));
         for (long i = 1; i < 2 * SampleHistory.MAX_SAMPLES; i++) {
-            history = history.plus(new Sample(i * 5_000, HEALTHY, Map.of("bytes_sent", i * 250_000), 0, Traffic.NONE));
+            history = history.plus(
+                    new Sample(i * 5_000, HEALTHY, Map.of("bytes_sent", i * 250_000), Hosted.NOTHING, Traffic.NONE));
         }
         assertThat(history.samples()).hasSize(SampleHistory.MAX_SAMPLES);
         assertThat(render(history, history.latest().at()))
@@ -88,13 +106,20 @@ class PageTest {
         var traffic = new Traffic(
                 new Totals(at, 26_000_000_000L, 25_000_000_000L, 600_000_000_000L, 600_000_000_000L),
                 new MonthlyCap(50_000_000_000L, 15));
-        assertThat(render(new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), 0, traffic))), 0))
+        assertThat(render(new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), Hosted.NOTHING, traffic))), 0))
                 .contains("<dd>51.0 GB</dd>", "of 50.0 GB", "since 2027-02-15", "1.20 TB in all", "until 2027-03-15");
     }
 
+    private static String with(HostHealth host) {
+        var sample = new Sample(0, HEALTHY, Map.of(), new Hosted(0, 0, List.of(host)), Traffic.NONE);
+        return render(new SampleHistory(List.of(sample)), 0);
+    }
+
     private static String after(RouterStatus status, Map<String, Long> counters) {
-        var start = new Sample(0, status, Map.of(), 0, Traffic.NONE);
-        return render(new SampleHistory(List.of(start, new Sample(MINUTE, status, counters, 0, Traffic.NONE))), MINUTE);
+        var start = new Sample(0, status, Map.of(), Hosted.NOTHING, Traffic.NONE);
+        return render(
+                new SampleHistory(List.of(start, new Sample(MINUTE, status, counters, Hosted.NOTHING, Traffic.NONE))),
+                MINUTE);
     }
 
     private static String render(SampleHistory history, long now) {

@@ -151,7 +151,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 policy.roster().map(Roster::dismissedKeys).orElse(List.of());
         if (!dismissed.equals(lastDismissed)) store.compareAgain();
         lastDismissed = dismissed;
-        status = Optional.of(describe(health.percentFull(), today));
+        status = Optional.of(describe(health, today));
         var grounds = new Grounds(
                 today.earliest(),
                 health.state(),
@@ -166,14 +166,16 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         hasChanged.set(true);
     }
 
-    private NewsroomStatus describe(int percentFull, Today today) {
+    private NewsroomStatus describe(HostStatus health, Today today) {
+        int rosterDaysLeft = policy.roster()
+                .map(roster -> roster.terms().expires() - today.network())
+                .orElse(0);
         return new NewsroomStatus(
+                health.state(),
+                health.isInTrouble() || (health.state() == Standing.State.SERVING && rosterDaysLeft <= 0),
                 isCaughtUp(),
-                percentFull,
-                policy.roster()
-                        .map(roster -> roster.terms().expires() - today.network())
-                        .orElse(0),
-                warnings().size(),
+                health.percentFull(),
+                rosterDaysLeft,
                 unfetched.values().stream()
                         .mapToInt(expires -> expires - today.network())
                         .filter(days -> days > -NOTICE_DAYS_PAST_DATE)

@@ -62,7 +62,8 @@ final class OperatorWarnings {
             case CLOSED ->
                 " `hollowmere newsroom publish` founds a new or migrated newsroom. If this host ran on another machine before, stop it and copy the folder"
                         + " `newsroom` from there, which may have the only copy of some mail. The last resort is `publish --accept-loss`.";
-            case CATCHING_UP, SILENT_PEER -> " `hollowmere newsroom replace-host` replaces one that is gone for good.";
+            case CATCHING_UP, SILENT_PEER, ALONE ->
+                " `hollowmere newsroom replace-host` replaces one that is gone for good.";
             case VACANT_SEAT -> " If `hollowmere newsroom show` lists none, `add-host` makes its key.";
             case NEARLY_FULL, NO_ROOM_TO_COPY ->
                 " The quota is --newsroom-quota-mib. Journalists can also delete what they have read."

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,6 @@ class NotifierTest {
     }
 
     private static NewsroomStatus expiringIn(OptionalInt days) {
-        return new NewsroomStatus(true, 0, 30, 0, days);
+        return new NewsroomStatus(Standing.State.SERVING, false, true, 0, 30, days);
     }
 }

@@ -44,10 +44,17 @@ final class Health {
                 return EnumSet.of(drained ? HostStatus.Warning.DRAINED : HostStatus.Warning.REPLACED);
             }
         }
-        if (seated.stream().anyMatch(Peer::isSilent)) warnings.add(HostStatus.Warning.SILENT_PEER);
+        if (own.state() == Standing.State.SERVING && seated.stream().noneMatch(Health::mayServe))
+            warnings.add(HostStatus.Warning.ALONE);
+        else if (seated.stream().anyMatch(Peer::isSilent)) warnings.add(HostStatus.Warning.SILENT_PEER);
         if (copiers.stream()
                 .anyMatch(copier -> copier.lacksRoom() && !copier.peer().isSilent()))
             warnings.add(HostStatus.Warning.NO_ROOM_TO_COPY);
         return warnings;
+    }
+
+    /** A host that has not answered yet has its time to do so. */
+    private static boolean mayServe(Peer peer) {
+        return !peer.isSilent() && (peer.standing().isEmpty() || peer.servesIn().isPresent());
     }
 }

@@ -1,8 +1,10 @@
 package org.hollowmere.store.protocol;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -27,6 +29,7 @@ public record HostStatus(
     public static final int NEARLY_FULL_PERCENT = 75;
 
     private static final int MAX_ACCOUNTS = 4096;
+    private static final Set<Warning> STOP_THE_WORK = Set.of(Warning.ALONE, Warning.FAILING, Warning.TWIN);
 
     public enum Warning {
         CHECKING("It is checking its disk, and will then catch up with the other hosts."),
@@ -49,7 +52,8 @@ public record HostStatus(
         CLOCKS_DIFFER(
                 "This machine's date differs from the network's. Nothing expires until both say so. Set the clock."),
         NOT_COPIED(
-                "It has been replaced, and the other hosts may not copy from it. Keep its disk until you know that they lack no mail.");
+                "It has been replaced, and the other hosts may not copy from it. Keep its disk until you know that they lack no mail."),
+        ALONE("No other host serves, so the group is closed and refuses all mail. Start or replace the other hosts.");
 
         private final String text;
 
@@ -61,6 +65,12 @@ public record HostStatus(
         public String text() {
             return text;
         }
+    }
+
+    /** Whether it should confirm mail, and cannot. A host that has been replaced has no such duty. */
+    public boolean isInTrouble() {
+        return (state != Standing.State.SERVING && state != Standing.State.OUSTED)
+                || !Collections.disjoint(warnings, STOP_THE_WORK);
     }
 
     public static Map<Tag, Long> largest(Map<Tag, Long> accounts) {
