@@ -12,6 +12,7 @@ import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.bridge.BridgeTransport;
 import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.text.Problem;
+import org.slf4j.LoggerFactory;
 
 /** Opens a router's UDP port, or connects it to its bridges. */
 final class Transports {
@@ -32,9 +33,12 @@ final class Transports {
         if (!role.listed() && (role.hidden() || address.isAnyLocalAddress()) && port == Settings.DEFAULT_PORT)
             port = role.personal() ? 0 : SecretPort.of(settings.data(), crypto);
         try {
-            return role.listed() || !address.equals(InetAddress.ofLiteral("0.0.0.0"))
+            UdpSocket socket = role.listed() || !address.equals(InetAddress.ofLiteral("0.0.0.0"))
                     ? UdpSocket.bind(new InetSocketAddress(address, port))
                     : UdpSocket.bindForClient(port, knowsIpv6);
+            if (role.listed() && !settings.testnet())
+                socket.smallBufferAdvice().ifPresent(LoggerFactory.getLogger("router")::warn);
+            return socket;
         } catch (IOException e) {
             throw Problem.cannot(
                     "listen on UDP port " + port + " of " + settings.listen().getHostString(),

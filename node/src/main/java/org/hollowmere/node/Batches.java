@@ -1,5 +1,6 @@
 package org.hollowmere.node;
 
+import java.util.stream.IntStream;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,11 @@ final class Batches {
     /** A smaller batch is no sign of load. */
     private static final int LARGE_BATCH = 32;
 
+    /** After so many runs in a row that the kernel took only packet by packet, the network card cannot segment. */
+    static final int MAX_REFUSED_RUNS = 16;
+
     private final int descriptor;
+    private final DialledAddresses dialled = new DialledAddresses();
     private final boolean ipv4;
     private final MmsghdrArray out;
     private final SegmentedMmsghdrArray runs;
@@ -24,6 +29,7 @@ final class Batches {
     private MmsghdrArray in;
     private int waiting;
     private long inLargeBatches;
+    private int refusedRuns;
 
     private Batches(int descriptor, MmsghdrArray in, boolean ipv4, Runnable onUnsent) {
         this.descriptor = descriptor;
@@ -38,7 +44,9 @@ final class Batches {
     static @Nullable Batches of(Endpoint own, boolean ipv4, Runnable onUnsent) {
         var in = MmsghdrArray.forReceiving(ipv4, false);
         int descriptor = Libc.udpSocketsAt(own, in).findFirst().orElse(-1);
-        return descriptor < 0 ? null : new Batches(descriptor, in, ipv4, onUnsent);
+        if (descriptor < 0) return null;
+        if (own.isWildcard()) in.packetInfo().askFor(descriptor);
+        return new Batches(descriptor, in, ipv4, onUnsent);
     }
 
     int descriptor() {
@@ -52,7 +60,7 @@ final class Batches {
 
     /** The packet leaves at the next {@link #flush}, or sooner. */
     void send(Endpoint to, byte[] packet, int length) {
-        if (!out.put(waiting, to, packet, length)) onUnsent.run();
+        if (!out.put(waiting, dialled.sourceOf(packet, length, to), to, packet, length)) onUnsent.run();
         else if (++waiting == MmsghdrArray.COUNT) flush();
     }
 
@@ -60,6 +68,7 @@ final class Batches {
         for (int next = 0, count = runs.group(waiting); next < count; ) {
             int sent = Libc.send(descriptor, runs.pointer(next), count - next);
             if (sent <= 0) sendSingly(next); // If the kernel refused the first, retry it packet by packet and go on.
+            else if (refusedRuns > 0 && hasLongRun(next, sent)) refusedRuns = 0;
             next += Math.max(1, sent);
         }
         waiting = 0;
@@ -67,9 +76,18 @@ final class Batches {
 
     /** Delivers one batch of received packets, using {@code packet} as the buffer, and returns their number. */
     int drain(PacketSink router, byte[] packet) {
-        int packets = in.drain(descriptor, router, packet);
+        int packets = in.drain(descriptor, router, packet, dialled);
         if (packets >= LARGE_BATCH) inLargeBatches += packets;
         return packets;
+    }
+
+    /** As {@link #drain}, for another socket on the same port. */
+    int drainOther(int other, PacketSink router, byte[] packet) {
+        return in.drain(other, router, packet, dialled);
+    }
+
+    boolean hasGivenUpSegmenting() {
+        return refusedRuns >= MAX_REFUSED_RUNS;
     }
 
     boolean shouldReceiveRuns() {
@@ -83,8 +101,15 @@ final class Batches {
 
     /** Some network cards and low-MTU paths refuse segmentation offload, but accept the packets one by one. */
     private void sendSingly(int run) {
+        int taken = 0;
         for (int i = 0; i < runs.size(run); i++) {
-            if (Libc.send(descriptor, out.pointer(runs.packet(run, i)), 1) <= 0) onUnsent.run();
+            if (Libc.send(descriptor, out.pointer(runs.packet(run, i)), 1) > 0) taken++;
+            else onUnsent.run();
         }
+        if (taken > 1 && ++refusedRuns == MAX_REFUSED_RUNS) runs.stopSegmenting();
+    }
+
+    private boolean hasLongRun(int first, int count) {
+        return IntStream.range(first, first + count).anyMatch(run -> runs.size(run) > 1);
     }
 }

@@ -67,6 +67,7 @@ final class DeferredSocket implements Closeable {
             second.close();
             return null;
         }
+        if (own.getAddress().isAnyLocalAddress()) in.packetInfo().askFor(descriptor);
         return new DeferredSocket(second, descriptor, batches);
     }
 
@@ -74,7 +75,7 @@ final class DeferredSocket implements Closeable {
     int drain(Transport.DeferredSink router, byte[] packet) {
         sink = router;
         drainedAt = System.currentTimeMillis();
-        return batches.receiveBuffers().drain(descriptor, withAge, packet);
+        return batches.drainOther(descriptor, withAge, packet);
     }
 
     /** The kernel asks either socket of the port whether to join a sender's packets, so both must agree. */

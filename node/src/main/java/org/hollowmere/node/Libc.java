@@ -77,7 +77,7 @@ final class Libc {
         return setOption(descriptor, SegmentedMmsghdrArray.IPPROTO_UDP, option, intValue(1));
     }
 
-    private static boolean setOption(int descriptor, int level, int option, MemorySegment value) {
+    static boolean setOption(int descriptor, int level, int option, MemorySegment value) {
         try {
             return (int) SET_OPTION.invokeExact(descriptor, level, option, value, (int) value.byteSize()) == 0;
         } catch (Throwable cause) {

@@ -41,8 +41,8 @@ final class MmsghdrArray {
     private static final int NAME = 16;
     private static final int CONTROLS = 48;
 
-    /** Two {@code cmsghdr}s, with a {@code timeval} and a segment's size. */
-    private static final int CONTROLS_SIZE = 64;
+    /** Three {@code cmsghdr}s, with a {@code timeval}, a segment's size and the address that was dialled. */
+    private static final int CONTROLS_SIZE = 64 + PacketInfo.MAX_SIZE;
 
     private static final int PACKET = CONTROLS + CONTROLS_SIZE;
 
@@ -55,10 +55,13 @@ final class MmsghdrArray {
     private final long[] highs = new long[COUNT];
     private final long[] lows = new long[COUNT];
     private final int[] ports = new int[COUNT];
+    private final @Nullable Endpoint[] sources = new Endpoint[COUNT];
+    private final PacketInfo packetInfo;
     /** Caches senders' addresses, to avoid an allocation for each packet. A collision replaces the older entry. */
     private final @Nullable Endpoint[] senders = new Endpoint[REMEMBERED_SENDERS];
 
     private long timestampMillis;
+    private Endpoint lastDialled = new Endpoint(0, 0, 0);
 
     MmsghdrArray(boolean ipv4) {
         this(ipv4, COUNT, MAX_PACKET);
@@ -67,6 +70,7 @@ final class MmsghdrArray {
     private MmsghdrArray(boolean ipv4, int count, int messageSize) {
         this.ipv4 = ipv4;
         this.count = count;
+        packetInfo = ipv4 ? PacketInfo.IPV4 : PacketInfo.IPV6;
         slotSize = PACKET + messageSize;
         memory = ByteBuffer.allocateDirect(slot(count)).order(ByteOrder.nativeOrder());
         network = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
@@ -91,11 +95,11 @@ final class MmsghdrArray {
     }
 
     /** Delivers about {@link #COUNT} of a socket's waiting packets at most, through the buffer {@code packet}, and returns their number. */
-    int drain(int descriptor, PacketSink to, byte[] packet) {
+    int drain(int descriptor, PacketSink to, byte[] packet, DialledAddresses dialled) {
         int packets = 0;
         for (int filled = count; filled == count && packets < COUNT; ) {
             filled = Libc.receive(descriptor, this);
-            for (int i = 0; i < filled; i++) packets += deliver(i, to, packet);
+            for (int i = 0; i < filled; i++) packets += deliver(i, to, packet, dialled);
         }
         return packets;
     }
@@ -126,9 +130,23 @@ final class MmsghdrArray {
         return ports[index] == ports[other] && lows[index] == lows[other] && highs[index] == highs[other];
     }
 
+    /** Of a packet that was {@link #put}. Null if the kernel chooses. */
+    @Nullable
+    Endpoint source(int index) {
+        return sources[index];
+    }
+
+    PacketInfo packetInfo() {
+        return packetInfo;
+    }
+
     /** Stores a packet for sending. False if the socket's address family cannot express {@code to}. */
-    boolean put(int index, Endpoint to, byte[] packet, int length) {
+    boolean put(int index, @Nullable Endpoint source, Endpoint to, byte[] packet, int length) {
         if (ipv4 && !to.isIpv4()) return false;
+        sources[index] = source;
+        memory.putLong(
+                index * HEADER_SIZE + CONTROL_LENGTH,
+                source == null ? 0 : packetInfo.write(memory, network, slot(index) + CONTROLS, source));
         highs[index] = to.high();
         lows[index] = to.low();
         ports[index] = to.port();
@@ -141,19 +159,22 @@ final class MmsghdrArray {
         return true;
     }
 
-    private int deliver(int index, PacketSink to, byte[] packet) {
+    private int deliver(int index, PacketSink to, byte[] packet, DialledAddresses dialled) {
         int left = memory.getInt(index * HEADER_SIZE + RECEIVED);
         int segmentAt = controlData(index, UDP_GRO);
         int segment = segmentAt < 0 ? left : memory.getInt(segmentAt);
         int timeval = controlData(index, DeferredSocket.SO_TIMESTAMP);
         if (timeval >= 0)
             timestampMillis = memory.getLong(timeval) * 1000 + memory.getLong(timeval + Long.BYTES) / 1000;
+        int own = controlData(index, packetInfo.type());
+        if (own >= 0) lastDialled = packetInfo.read(network, own, lastDialled);
         resetControl(index);
         Endpoint from = sender(index);
         int packets = 0;
         do {
             int length = Math.min(Math.min(segment, left), MAX_PACKET);
             memory.get(slot(index) + PACKET + packets++ * segment, packet, 0, length);
+            if (own >= 0) dialled.onReceived(packet, length, lastDialled);
             to.send(from, packet, length);
             left -= segment;
         } while (left > 0);
@@ -164,7 +185,7 @@ final class MmsghdrArray {
         int name = slot(index) + NAME;
         int port = Short.toUnsignedInt(network.getShort(name + 2));
         long high = ipv4 ? 0 : network.getLong(name + 8);
-        long low = ipv4 ? 0xffffL << 32 | Integer.toUnsignedLong(network.getInt(name + 4)) : network.getLong(name + 16);
+        long low = ipv4 ? mapped(network.getInt(name + 4)) : network.getLong(name + 16);
         long mixed = ((high * 31 + low) * 65_537 + port) * 0x9e3779b97f4a7c15L;
         int place = (int) (mixed >>> 33) % REMEMBERED_SENDERS;
         Endpoint known = senders[place];
@@ -174,7 +195,12 @@ final class MmsghdrArray {
         return sender;
     }
 
-    /** Where the data of the control message of this type is, or -1. The two types that we ask for differ. */
+    /** The low half of an IPv4 address's IPv6-mapped form. */
+    static long mapped(int address) {
+        return 0xffffL << 32 | Integer.toUnsignedLong(address);
+    }
+
+    /** Where the data of the control message of this type is, or -1. The types that we ask for differ. */
     private int controlData(int index, int type) {
         int at = slot(index) + CONTROLS;
         long end = at + memory.getLong(index * HEADER_SIZE + CONTROL_LENGTH);

@@ -4,7 +4,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.wire.Endpoint;
 
 /**
  * A second {@code mmsghdr} array over the packets of a {@link MmsghdrArray}, in which each run of equally long packets
@@ -20,10 +22,13 @@ final class SegmentedMmsghdrArray {
     private static final int MAX_RUN = 65_000 / MmsghdrArray.MAX_PACKET;
 
     // Offsets within a {@code cmsghdr}.
-    private static final int LEVEL = 8;
+    static final int LEVEL = 8;
     static final int TYPE = 12;
     static final int DATA = 16;
-    private static final int CONTROL_SIZE = 24;
+    private static final int SEGMENT_CONTROL_SIZE = 24;
+
+    /** The size of the segments, and then the address to send from. */
+    private static final int CONTROL_SIZE = SEGMENT_CONTROL_SIZE + PacketInfo.MAX_SIZE;
 
     private static final int IOVEC_SIZE = 16;
     private static final int CONTROLS_AT = MmsghdrArray.COUNT * MmsghdrArray.HEADER_SIZE;
@@ -31,9 +36,10 @@ final class SegmentedMmsghdrArray {
 
     private final ByteBuffer memory = ByteBuffer.allocateDirect(IOVECS_AT + MmsghdrArray.COUNT * IOVEC_SIZE)
             .order(ByteOrder.nativeOrder());
+    private final ByteBuffer network = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
     private final long base = MemorySegment.ofBuffer(memory).address();
     private final MmsghdrArray packets;
-    private final int maxRun;
+    private int maxRun;
     /** The packets' indexes, run after run. */
     private final int[] order = new int[MmsghdrArray.COUNT];
 
@@ -47,12 +53,16 @@ final class SegmentedMmsghdrArray {
         for (int run = 0; run < MmsghdrArray.COUNT; run++) {
             int header = run * MmsghdrArray.HEADER_SIZE;
             int control = CONTROLS_AT + run * CONTROL_SIZE;
-            memory.putInt(header + MmsghdrArray.NAME_LENGTH, MmsghdrArray.ADDRESS_SIZE)
-                    .putLong(header + MmsghdrArray.CONTROL, base + control);
+            memory.putInt(header + MmsghdrArray.NAME_LENGTH, MmsghdrArray.ADDRESS_SIZE);
             memory.putLong(control, DATA + Short.BYTES)
                     .putInt(control + LEVEL, IPPROTO_UDP)
                     .putInt(control + TYPE, UDP_SEGMENT);
         }
+    }
+
+    /** From the next {@link #group} on, each packet is a run by itself. */
+    void stopSegmenting() {
+        maxRun = 1;
     }
 
     /** Groups the first {@code count} packets, and returns the number of runs. */
@@ -87,7 +97,7 @@ final class SegmentedMmsghdrArray {
         for (int next = first; next < count && end - start < maxRun; next++) {
             if (next > first && Math.min(segment, packets.length(next)) <= PacketSink.MAX_PING) break;
             if (!packets.haveOneRecipient(first, next)) continue;
-            if (packets.length(next) > segment) break;
+            if (packets.length(next) > segment || !Objects.equals(packets.source(first), packets.source(next))) break;
             placed[next] = true;
             order[end++] = next;
             if (packets.length(next) < segment) break;
@@ -106,7 +116,13 @@ final class SegmentedMmsghdrArray {
         memory.putLong(header, packets.addressPointer(first));
         memory.putLong(header + MmsghdrArray.IOV, base + IOVECS_AT + (long) runStarts[run] * IOVEC_SIZE);
         memory.putLong(header + MmsghdrArray.IOV_COUNT, size(run));
-        memory.putLong(header + MmsghdrArray.CONTROL_LENGTH, size(run) > 1 ? CONTROL_SIZE : 0);
-        memory.putShort(CONTROLS_AT + run * CONTROL_SIZE + DATA, (short) packets.length(first));
+        int control = CONTROLS_AT + run * CONTROL_SIZE;
+        memory.putShort(control + DATA, (short) packets.length(first));
+        int end = control + SEGMENT_CONTROL_SIZE;
+        int start = size(run) > 1 ? control : end;
+        Endpoint source = packets.source(first);
+        if (source != null) end += packets.packetInfo().write(memory, network, end, source);
+        memory.putLong(header + MmsghdrArray.CONTROL, base + start)
+                .putLong(header + MmsghdrArray.CONTROL_LENGTH, (long) end - start);
     }
 }

@@ -12,6 +12,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Map;
+import java.util.Optional;
 import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
@@ -195,6 +196,15 @@ public final class UdpSocket implements Transport {
     @Override
     public void flush() {
         if (batches != null && channel.isOpen()) batches.flush();
+    }
+
+    /** What to tell a relay's operator, if the kernel has capped the buffer without a word. */
+    public Optional<String> smallBufferAdvice() throws IOException {
+        int granted = channel.getOption(StandardSocketOptions.SO_RCVBUF);
+        if (granted >= KERNEL_BUFFER) return Optional.empty();
+        return Optional.of("The kernel gives the UDP socket a buffer of only " + (granted >> 10)
+                + " KiB, so a busy relay loses packets. To allow more: sysctl -w net.core.rmem_max=" + KERNEL_BUFFER
+                + " net.core.wmem_max=" + KERNEL_BUFFER);
     }
 
     public DatagramChannel channel() {

@@ -1,7 +1,9 @@
 package org.hollowmere.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -9,6 +11,8 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -29,6 +33,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledOnOs(OS.LINUX)
 @Timeout(20)
 class UdpSocketTest {
+    private static final int INITIATION = 0x11;
+    private static final int FROM_RESPONDER = 0x14;
+    private static final int SO_NO_CHECK = 11;
+
     private record Packet(Endpoint from, int length, int sum) {}
 
     @ParameterizedTest
@@ -170,6 +178,73 @@ class UdpSocketTest {
         }
     }
 
+    /** The dialler is at 127.0.0.1, so that is the address from which the kernel would choose to answer. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.0.0.0", "::"})
+    void eachLinkIsAnsweredFromTheAddressThatItDialled(String listen) throws IOException {
+        try (UdpSocket dialler = bind("127.0.0.1");
+                UdpSocket relay = bind(listen)) {
+            assertThat(relay.startBatching()).isTrue();
+            List<String> addresses = List.of("127.0.0.2", "127.0.0.1", "127.0.0.3");
+            for (int link = 0; link < addresses.size(); link++)
+                dialler.send(endpoint(relay, addresses.get(link)), linkPacket(INITIATION, link), 1200);
+            receive(relay, addresses.size());
+
+            var sources = new ArrayList<Endpoint>();
+            for (int link : new int[] {0, 0, 0, 1, 2, 2, 0}) {
+                relay.send(endpoint(dialler, "127.0.0.1"), linkPacket(FROM_RESPONDER, link), 1200);
+                sources.add(endpoint(relay, addresses.get(link)));
+            }
+            relay.send(endpoint(dialler, "127.0.0.1"), linkPacket(INITIATION, 9), 1200);
+            sources.add(endpoint(relay, "127.0.0.1"));
+            relay.flush();
+            assertThat(receive(dialler, sources.size())).map(Packet::from).isEqualTo(sources);
+            assertThat(relay.unsent()).isZero();
+        }
+    }
+
+    @Test
+    void aSocketOfBothFamiliesAnswersEach() throws IOException {
+        try (UdpSocket old = bind("127.0.0.1");
+                UdpSocket modern = bind("::1");
+                UdpSocket relay = bind("::")) {
+            assertThat(relay.startBatching()).isTrue();
+            modern.send(endpoint(relay, "::1"), linkPacket(INITIATION, 1), 200);
+            old.send(endpoint(relay, "127.0.0.2"), linkPacket(INITIATION, 2), 200);
+            receive(relay, 2);
+            relay.send(endpoint(modern, "::1"), linkPacket(FROM_RESPONDER, 1), 200);
+            relay.send(endpoint(old, "127.0.0.1"), linkPacket(FROM_RESPONDER, 2), 200);
+            relay.flush();
+            assertThat(receive(modern, 1)).map(Packet::from).containsExactly(endpoint(relay, "::1"));
+            assertThat(receive(old, 1)).map(Packet::from).containsExactly(endpoint(relay, "127.0.0.2"));
+        }
+    }
+
+    /** Without checksums the kernel refuses runs, as it does for some network cards. */
+    @Test
+    void whereRunsAreRefusedNoPacketIsLostAndSegmentingStops() throws IOException {
+        try (UdpSocket sender = bind("127.0.0.1");
+                UdpSocket receiver = bind("127.0.0.1")) {
+            Batches batches = requireNonNull(Batches.of(sender.endpoint(), true, () -> fail("a packet was dropped")));
+            assertThat(Libc.setSocketOption(batches.descriptor(), SO_NO_CHECK, Libc.intValue(1)))
+                    .isTrue();
+            for (int round = 0; round < 2 * Batches.MAX_REFUSED_RUNS; round++) {
+                assertThat(batches.hasGivenUpSegmenting()).isEqualTo(round >= Batches.MAX_REFUSED_RUNS);
+                for (int i = 0; i < 3; i++) batches.send(receiver.endpoint(), new byte[1200], 1200);
+                batches.flush();
+                assertThat(receive(receiver, 3)).hasSize(3);
+            }
+        }
+    }
+
+    @Test
+    void aBufferThatIsTooSmallIsNamedWithItsCure() throws IOException {
+        try (UdpSocket socket = bind("127.0.0.1")) {
+            socket.channel().setOption(StandardSocketOptions.SO_RCVBUF, 100 << 10);
+            assertThat(socket.smallBufferAdvice().orElseThrow()).contains("100 KiB", "net.core.rmem_max=4194304");
+        }
+    }
+
     @Test
     void aSecondRouterCannotShareThePort() throws IOException {
         try (UdpSocket first = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
@@ -207,6 +282,10 @@ class UdpSocketTest {
             socket.drain((from, bytes, length) -> packets.add(packet(from, bytes, length)));
         }
         return packets;
+    }
+
+    private static byte[] linkPacket(int type, long link) {
+        return ByteBuffer.allocate(1200).put((byte) type).putLong(link).array();
     }
 
     private static Packet packet(Endpoint from, byte[] bytes, int length) {
