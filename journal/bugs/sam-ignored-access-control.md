@@ -10,4 +10,4 @@
 
 **Fix.** `SESSION CREATE` and `SESSION ADD` fail if an option asks for an access list, a blacklist, an encrypted or blinded lease set, a secret or a list of clients. Their switched-off forms, which libraries send by default, pass.
 
-**What lost.** Enforcing the plain access list would be easy, but encrypted lease sets need a new record, and offering half would invite the same mistake. `i2cp.dontPublishLeaseSet` is still ignored: in I2P too, a peer that has been called can call back, and to refuse it would stop ordinary clients.
+**What lost.** Enforcing the plain access list would be easy, but encrypted lease sets need a new record, and offering half would invite the same mistake. `i2cp.dontPublishLeaseSet` [is honoured](sam-publishes-against-its-option.md).

@@ -1,8 +1,8 @@
 # Some advice has no default that could replace it
 
     Findings: K53
-    Status: open
-    Test: RoleTest.anAddressWhoseLocationIsSecretKeepsToFourTunnels, SecondRoleTest.aCardWhoseOwnerRunsTheHostCannotTellWhoSentATip
+    Status: no fix is possible
+    Test: SharedMachineIT, RoleTest.anAddressWhoseLocationIsSecretKeepsToFourTunnels, SecondRoleTest.aCardWhoseOwnerRunsTheHostCannotTellWhoSentATip
     Found by: a model reading the documents and the journal, at bac96f4a
 
 The rest of this finding is mended: [`--testnet`](testnet-was-consent.md), [arguments and exports](secrets-in-arguments-and-exports.md), [the port](hidden-router-on-the-known-port.md), [a bridge's log](stopped-bridge-logs-its-users.md) and [a slot's server](slot-answers-for-a-dead-server.md). No code was tried for these.
@@ -16,4 +16,7 @@ The rest of this finding is mended: [`--testnet`](testnet-was-consent.md), [argu
 - **The browser's own DNS queries go round a bridge.** The pages are on the loopback and cause none. What else the browser asks is the same as on any other day, and is another program's doing.
 
 **A second model, reading it at 15300e78, agrees with all but the third.** Its objection holds for a port or an address, which a stranger can fake. But a hidden router could hold a lock in a folder that only its user can write, and the *relay* could be the one that refuses to start.
-That keeps no address offline. It would catch only two routers of one user, and is left to try. No test shows it yet.
+That keeps no address offline. It catches only two routers of one user.
+
+**That is built** (`SharedMachineLock`). A hidden router that starts beside a running relay warns, and the relay's next start is refused. To stop the running relay would itself point at the address that came online just then.
+Routers in different network namespaces, or bound to different addresses, count as different machines, or no test network could run without `--testnet`.

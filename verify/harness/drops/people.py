@@ -141,7 +141,7 @@ class Person:
         await self.router.stop()
         keys = args.out / f"{self.dest}.key"
         if not keys.exists():
-            await hollowmere("keys", "export", "me", keys, "--data", self.router.dir)
+            await hollowmere("keys", "export", "--plain", "me", keys, "--data", self.router.dir)
         self.router, self.sleeps, self.old_disk = machine(self.router.name), False, None
         self.router.log.touch()
         await hollowmere("keys", "import", "me", keys, "--data", self.router.dir)

@@ -85,7 +85,7 @@ async def _play() -> None:
         for folder, place in (mailboxes := [(stored.dir, token), (held.dir, "")]):
             (conn := await open_mailbox(folder, place, lambda *_: None)).abort()
             addresses.append(note("opened", mailbox=conn.me).mailbox)
-        await hollowmere("keys", "export", "powercut", keys, "--data", stored.dir)
+        await hollowmere("keys", "export", "--plain", "powercut", keys, "--data", stored.dir)
         for machine in machines:
             machine.kill()
             remount_image(machine.dir)

@@ -93,7 +93,7 @@ async def _inject_faults() -> None:
 
     async def back_up_keys(r: Router) -> None:
         for name in (name for name in NAMES if f"{name}{r.n}" in address):
-            await r.cli("keys", "export", name, file := args.out / f"{name}{r.n}.key")
+            await r.cli("keys", "export", "--plain", name, file := args.out / f"{name}{r.n}.key")
             await r.cli("keys", "import", name, file, data=args.out / f"keys{r.n}")
 
     if re.search("wipe|half(?!-)|surge-|alone|bootstrap|isolated|twin|manners", args.nemesis):

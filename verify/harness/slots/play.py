@@ -83,7 +83,7 @@ async def _newcomers(router: RouterProcess) -> None:
 
 async def _export(name: str, router: RouterProcess) -> Path:
     file: Path = args.out / f"{name}-{next(ids)}.key"
-    await hollowmere("keys", "export", name, file, "--data", router.dir)
+    await hollowmere("keys", "export", "--plain", name, file, "--data", router.dir)
     return file
 
 

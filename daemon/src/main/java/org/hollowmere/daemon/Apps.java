@@ -16,6 +16,7 @@ import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.SiteKeys;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,13 +60,13 @@ final class Apps {
         String what = "Cannot serve '" + service.name() + "': ";
         // A mailbox that is offline has not taken its keys.
         if (directory.isMailbox(service.name()) || sites.isTaken(keys.seed(), service)) {
-            throw new Problem(what + "a mailbox or another service has that name.", "Choose another name.");
+            throw new BadSettings(what + "a mailbox or another service has that name.", "Choose another name.");
         }
         try {
             keys.restrict(sites.offer(keys.seed(), service, _ -> LOG.info("A service is online"))
                     .destination());
         } catch (Refused _) {
-            throw new Problem(
+            throw new BadSettings(
                     what + "the router has reached its limit on addresses or tunnels.",
                     "Raise --max-addresses or --max-tunnels.");
         }

@@ -27,6 +27,7 @@ import org.hollowmere.daemon.api.Services;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.config.SharedMachineLock;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.health.HostHealth;
 import org.hollowmere.daemon.health.Hosted;
@@ -47,6 +48,7 @@ import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Transport;
 import org.hollowmere.node.Worker;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,11 +72,12 @@ public final class Daemon implements AutoCloseable {
     private final Upkeep upkeep;
     private final TrafficMeter traffic;
 
-    private Daemon(Settings settings, Harness harness, Deque<AutoCloseable> parts) throws Problem {
+    private Daemon(Settings settings, Harness harness, boolean ownsProcess, Deque<AutoCloseable> parts) throws Problem {
         this.parts = parts;
         directory = new DataDirectory(settings.data());
         parts.push(directory.lock());
         Role role = Role.of(settings, directory, Runtime.getRuntime().maxMemory());
+        if (ownsProcess) parts.push(SharedMachineLock.enter(role, settings));
         Crypto crypto = role.listed() ? SodiumCrypto.forRelay() : new SodiumCrypto();
         loop = newLoop(settings, role, harness, crypto);
         loop.destinations().limitAddresses(role.maxAddresses());
@@ -117,14 +120,23 @@ public final class Daemon implements AutoCloseable {
         return start(settings, Harness.NONE);
     }
 
+    /** For the one router of this process, which is kept apart from the user's other routers. */
+    public static Daemon startAsProcess(Settings settings) throws Problem {
+        return start(settings, Harness.NONE, true);
+    }
+
     /** Returns with every socket open and the router's thread running; joining the network takes a little longer. */
     public static Daemon start(Settings settings, Harness harness) throws Problem {
+        return start(settings, harness, false);
+    }
+
+    private static Daemon start(Settings settings, Harness harness, boolean ownsProcess) throws Problem {
         if (!harness.equals(Harness.NONE) && !settings.testnet()) {
-            throw new Problem("The lab may not instrument a router of a real network.", "Add --testnet.");
+            throw new BadSettings("The lab may not instrument a router of a real network.", "Add --testnet.");
         }
         var parts = new ArrayDeque<AutoCloseable>();
         try {
-            var daemon = new Daemon(settings, harness, parts);
+            var daemon = new Daemon(settings, harness, ownsProcess, parts);
             daemon.loop.start();
             String where = settings.bridge() == null ? "on UDP port " + daemon.port() : "behind a bridge";
             LOG.info("Started {}, with data in {}", where, settings.data());
@@ -289,13 +301,13 @@ public final class Daemon implements AutoCloseable {
             return cards;
         }
         if (!cards.isEmpty()) {
-            throw new Problem(
+            throw new BadSettings(
                     "Every contact card in the bootstrap file names a private address.",
                     "For a private network, add --testnet.");
         }
         String what = "This router knows no other router: the bootstrap list is empty, and no peers are saved.";
         if (settings.client() || settings.floodfill() != FloodfillPolicy.ALWAYS) {
-            throw new Problem(what, BootstrapFile.HOW_TO_GET_CARDS);
+            throw new BadSettings(what, BootstrapFile.HOW_TO_GET_CARDS);
         }
         LOG.warn("{} It will wait for incoming links, as the first floodfill of a new network.", what);
         return cards;

@@ -90,12 +90,21 @@ class OperatingIT {
             address = old.open("desk");
             other.open("taken");
         }
-        hollowmere("keys", "export", "desk", file, "--data", from).succeeded();
+        for (Object target : List.of(file, "-")) {
+            Run.Result bare = hollowmere("keys", "export", "desk", target, "--data", from);
+            assertThat(bare.exitCode()).isOne();
+            assertThat(bare.err()).contains("--plain");
+            assertThat(bare.out()).isEmpty();
+            assertThat(file).doesNotExist();
+        }
+        hollowmere("keys", "export", "--plain", "desk", file, "--data", from).succeeded();
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                 .isEqualTo("rw-------");
-        assertThat(hollowmere("keys", "export", "desk", file, "--data", from).exitCode())
+        assertThat(hollowmere("keys", "export", "--plain", "desk", file, "--data", from)
+                        .exitCode())
                 .isOne();
-        assertThat(hollowmere("keys", "export", "typo", "-", "--data", from).err())
+        assertThat(hollowmere("keys", "export", "--plain", "typo", "-", "--data", from)
+                        .err())
                 .contains("no destination");
         assertThat(hollowmere("keys", "import", "taken", file, "--data", to).err())
                 .contains("other keys");

@@ -48,7 +48,7 @@ class SlotsIT {
                 Client visitor = NETWORK.connect(VISITOR)) {
             String address = Client.await(first.request("open", "name", "desk", "slot", 2))
                     .text("address");
-            Run.hollowmere("keys", "export", "desk", work.resolve("keys"), "--data", NETWORK.data(10))
+            Run.hollowmere("keys", "export", "--plain", "desk", work.resolve("keys"), "--data", NETWORK.data(10))
                     .succeeded();
             Run.hollowmere("keys", "import", "desk", work.resolve("keys"), "--data", NETWORK.data(11))
                     .succeeded();

@@ -51,7 +51,7 @@ class DropIT {
                     .isNotNull();
         }
         Path keys = folder.resolve("bob.key");
-        Run.hollowmere("keys", "export", "bob", keys, "--data", NETWORK.data(BOB));
+        Run.hollowmere("keys", "export", "--plain", "bob", keys, "--data", NETWORK.data(BOB));
         NETWORK.kill(BOB);
 
         String adasDrop;

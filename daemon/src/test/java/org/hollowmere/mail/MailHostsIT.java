@@ -56,7 +56,7 @@ class MailHostsIT {
                 Client.await(owner.ack(shown.get(1).stream(), shown.get(1).seq()));
             }
             Path keys = folder.resolve("box.key");
-            succeed("keys", "export", "box", keys, "--data", NETWORK.data(5));
+            succeed("keys", "export", "--plain", "box", keys, "--data", NETWORK.data(5));
             NETWORK.kill(5);
 
             Path backup = backups.resolve("old");

@@ -11,6 +11,7 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.store.SmallFiles;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 
 /** Contact cards, one to a line. Blank lines, and those that start with #, are skipped. */
@@ -48,7 +49,7 @@ public final class BootstrapFile {
             try {
                 if (!line.isEmpty() && !line.startsWith("#")) cards.add(RouterInfo.parse(line, crypto));
             } catch (Malformed e) {
-                throw new Problem(
+                throw new BadSettings(
                         "Line " + (i + 1) + " of the bootstrap file " + file + " is not a contact card: "
                                 + e.getMessage() + ".",
                         "Copy it again, or remove it.");

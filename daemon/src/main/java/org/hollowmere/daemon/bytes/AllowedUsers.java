@@ -7,6 +7,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import org.hollowmere.node.Reactor;
 import org.hollowmere.node.SocketOwners;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,7 @@ public final class AllowedUsers {
     public static AllowedUsers of(List<String> others, Reactor reactor) throws Problem {
         if (others.contains(EVERYONE)) return everyone(reactor);
         if (!SocketOwners.areKnown()) {
-            throw new Problem(
+            throw new BadSettings(
                     "This system does not say which user has made a connection, so --socks, --sam and --console would be open to all of them.",
                     "On Linux, let the router use AF_NETLINK. Or, if you trust every user of this machine, add --allow-user '*'.");
         }
@@ -50,7 +51,7 @@ public final class AllowedUsers {
         for (String name : others) {
             if (name.equals(UNKNOWN)) continue;
             users.add(SocketOwners.user(name)
-                    .orElseThrow(() -> new Problem(
+                    .orElseThrow(() -> new BadSettings(
                             "--allow-user names '" + name + "', who is not a user of this machine.",
                             "Give a name as `id -un` prints it, or a number.")));
         }

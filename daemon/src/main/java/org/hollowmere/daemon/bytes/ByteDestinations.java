@@ -52,16 +52,15 @@ public final class ByteDestinations {
         return new ByteDestination(router, keys, true, listener, own, pool.group(), reactor);
     }
 
-    /** Opens a new, unpublished destination, which accepts no incoming connections. */
+    /** Opens an unpublished destination with new keys. */
     public ByteDestination throwaway() throws Refused {
+        return unpublished(newKeys(), new ByteDestination.Listener() {});
+    }
+
+    /** Opens a destination that nobody can look up, and that accepts no incoming connections. */
+    public ByteDestination unpublished(Seed keys, ByteDestination.Listener listener) throws Refused {
         return new ByteDestination(
-                router,
-                newKeys(),
-                false,
-                new ByteDestination.Listener() {},
-                quota.forDestination(socketsOfOneThatShares),
-                calls.group(),
-                reactor);
+                router, keys, false, listener, quota.forDestination(socketsOfOneThatShares), calls.group(), reactor);
     }
 
     /** Whether any part of the daemon has these keys online. */

@@ -1,16 +1,24 @@
 package org.hollowmere.daemon.cli;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.system.OperatingSystem;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** Which router a command is about. */
 final class DataOption {
     /** The home of the .deb's user, which is also its service's data directory. */
     private static final String SERVICE_HOME = "/var/lib/hollowmere";
+
+    private static final String NO_HOME = "~";
 
     @Option(
             names = "--data",
@@ -30,8 +38,23 @@ final class DataOption {
         return new DataDirectory(data);
     }
 
+    /** For a user who has none, the JVM names "?", and data would then go wherever the command was run. */
     static String home(Map<String, String> environment) {
-        return environment.getOrDefault("HOME", System.getProperty("user.home"));
+        return Stream.of(environment.getOrDefault("HOME", ""), System.getProperty("user.home"))
+                .filter(home -> new File(home).isAbsolute())
+                .findFirst()
+                .orElse(NO_HOME);
+    }
+
+    /** Refuses a command that would use a folder in a home that does not exist. */
+    static void checkHome(CommandLine command) {
+        for (ArgSpec argument : command.getCommandSpec().args()) {
+            if (argument.getValue() instanceof Path path && path.startsWith(NO_HOME)) {
+                String name = argument instanceof OptionSpec option ? option.longestName() : argument.paramLabel();
+                throw new ParameterException(
+                        command, "This user has no home folder. Set HOME, or give " + name + " a full path.");
+            }
+        }
     }
 
     static Path defaultDirectory() {

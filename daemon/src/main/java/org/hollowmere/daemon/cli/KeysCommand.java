@@ -55,19 +55,21 @@ final class KeysCommand {
             name = "export",
             description = {
                 "Write a destination's keys and readers to a new file.",
-                "They are encrypted with the passphrase that you give when asked, or in " + PASSPHRASE
-                        + ". With none they are not."
+                "They are encrypted with the passphrase that you give when asked, or in " + PASSPHRASE + "."
             })
     void export(
             @Mixin DataOption data,
             @Parameters(paramLabel = "NAME", description = "The destination.") String name,
-            @Parameters(paramLabel = "FILE", description = "Or -, to pipe them into gpg or age.") Path file)
+            @Parameters(paramLabel = "FILE", description = "Or -, to pipe them into gpg or age.") Path file,
+            // Saves a passphrase where another program protects the keys. Off because whoever finds the file can pose
+            // as
+            // the destination. Turn it on for a pipe into gpg, age or ssh. See
+            // journal/bugs/export-writes-a-bare-key.md.
+            @Option(names = "--plain", description = "Do not encrypt them, as for a pipe into gpg, age or ssh.")
+                    boolean plain)
             throws Problem {
         byte[] keys = data.directory().exportKeys(name);
-        // The program at a pipe's other end may be asking for a passphrase of its own.
-        Optional<String> passphrase =
-                file.equals(PIPE) && System.getenv(PASSPHRASE) == null ? Optional.empty() : newPassphrase();
-        if (passphrase.isPresent()) keys = SealedKeys.seal(keys, passphrase.get());
+        if (!plain) keys = SealedKeys.seal(keys, newPassphrase(file));
         try {
             if (file.equals(PIPE)) System.out.writeBytes(keys);
             else PrivateFiles.createAnywhere(file, keys);
@@ -203,12 +205,19 @@ final class KeysCommand {
             output.progress((list.isEmpty() ? "Anyone with its address" : "Nobody") + " can reach " + name + ".");
     }
 
-    private static Optional<String> newPassphrase() throws Problem {
-        Optional<String> passphrase = Prompts.secret(
-                PASSPHRASE, "A passphrase for the file, or just Enter to let whoever finds it pose as you:");
-        if (passphrase.isPresent() && !passphrase.equals(Prompts.secret(PASSPHRASE, "The same again:")))
+    private static String newPassphrase(Path file) throws Problem {
+        // The program at a pipe's other end may be asking for a passphrase of its own.
+        boolean mayAsk = !file.equals(PIPE) || System.getenv(PASSPHRASE) != null;
+        Optional<String> passphrase =
+                mayAsk ? Prompts.secret(PASSPHRASE, "A passphrase for the file:") : Optional.empty();
+        if (passphrase.isEmpty()) {
+            throw new Problem(
+                    "Nothing was written: with no passphrase, whoever finds these keys can pose as you.",
+                    "Give one in a terminal or in " + PASSPHRASE + ". If gpg, age or ssh protects them, add --plain.");
+        }
+        if (!passphrase.equals(Prompts.secret(PASSPHRASE, "The same again:")))
             throw new Problem("The two passphrases differ. Nothing was written.", "Try again.");
-        return passphrase;
+        return passphrase.get();
     }
 
     private static byte[] unsealed(byte[] file) throws Problem {

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.config.Version;
 import org.hollowmere.node.system.OperatingSystem;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -130,7 +131,9 @@ public final class Main {
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         if (!(failure instanceof Problem problem)) throw failure;
         report(problem, command);
-        return ExitCode.SOFTWARE;
+        // A supervisor starts these again after any other failure.
+        boolean isService = Set.of("router", "bridge").contains(command.getCommandName());
+        return isService && problem instanceof BadSettings ? ExitCode.USAGE : ExitCode.SOFTWARE;
     }
 
     private static void report(Problem problem, CommandLine command) {

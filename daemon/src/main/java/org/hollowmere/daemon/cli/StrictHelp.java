@@ -25,6 +25,7 @@ public final class StrictHelp implements IExecutionStrategy {
                     "Nothing was done, since an argument reads as --help or --version."
                             + " Put -- before a text or a name that begins with a dash.");
         }
+        if (!asksForHelp) DataOption.checkHome(parsed.asCommandLineList().getLast());
         return new RunLast().execute(parsed);
     }
 }

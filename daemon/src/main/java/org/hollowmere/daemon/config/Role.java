@@ -15,6 +15,7 @@ import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 
 /**
@@ -33,7 +34,7 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
     public static final String WHY_NO_DESTINATIONS =
             "A relay opens no destinations: anyone can see it restart, and so find an address that is on it.";
     public static final String HOW_TO_HAVE_DESTINATIONS =
-            "Leave the relay running, and use a second router, with another --data and no --relay, best on another machine."
+            "Leave the relay running, and use a second router, with another --data and no --relay, on another machine."
                     + " Or, if it is no secret where this machine's addresses are, start it with --public-location.";
 
     /** Refuses settings with which the router would give away where its destinations are. */
@@ -42,12 +43,12 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
         boolean listed = isListed(settings, known);
         if (settings.monthlyCap() != null) checkCap(settings, listed);
         if (settings.sleepMillis() != RouterConfig.NO_SLEEP && settings.apps().needDestinations()) {
-            throw new Problem(
+            throw new BadSettings(
                     "A router that sleeps cannot have --socks, --sam, --serve, --newsroom-host or --mail-host, which need the network all the time.",
                     "Use --client in place of --sleep, or run a second router with another --data.");
         }
         if (listed && settings.testnet() && !settings.publicLocation() && joinsRealNetwork(settings, directory)) {
-            throw new Problem(
+            throw new BadSettings(
                     "This router would join a real network, where --testnet would make it a relay and so show where its addresses are. Nothing was changed.",
                     "Leave out --testnet, or use another --data and the testnet's own cards. If it is no secret where they are, add --public-location.");
         }
@@ -60,10 +61,10 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
         if (listed && !settings.apps().needDestinations() && !hasAddresses(directory))
             return new Role(true, false, false, false, RouterConfig.SHARED_MEMORY);
         if (!known)
-            throw new Problem(
+            throw new BadSettings(
                     WHY_NO_DESTINATIONS,
                     "Leave out --relay and --floodfill, or give the relay another --data. If it is no secret where these addresses are, add --public-location.");
-        throw new Problem(
+        throw new BadSettings(
                 "%s is a relay's data directory, since it has a router.key. %s Nothing was changed."
                         .formatted(directory.root(), WHY_NO_DESTINATIONS),
                 "If it is no secret where its addresses are, add --public-location. Otherwise move its folders destinations,"
@@ -104,12 +105,12 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
 
     private static void checkCap(Settings settings, boolean listed) throws Problem {
         if (!listed) {
-            throw new Problem(
+            throw new BadSettings(
                     "A monthly cap is kept by refusing others' tunnels, and this router does not relay.",
                     "Leave out --monthly-cap. To limit what the router itself sends, use --up-kbit.");
         }
         if (settings.floodfill() == FloodfillPolicy.ALWAYS && settings.floodfillWithinCap() == FloodfillPolicy.NEVER) {
-            throw new Problem(
+            throw new BadSettings(
                     "A floodfill needs a monthly cap of at least " + DataSize.text(MonthlyCap.MIN_FLOODFILL_BYTES)
                             + ".",
                     "Raise --monthly-cap, or use --relay in place of --floodfill.");
@@ -125,7 +126,7 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
         int most = StreamPartitions.mostAddresses(new MemoryPlan(heapBytes, false));
         if (settings.maxAddresses() <= Math.max(most, RouterConfig.DEFAULT_MAX_ADDRESSES))
             return Math.min(settings.maxAddresses(), most);
-        throw new Problem(
+        throw new BadSettings(
                 "The heap has room to keep only %d addresses apart.".formatted(most),
                 "Allow 100 MB for each, as with HOLLOWMERE_JAVA_OPTS=-Xmx2g. Or set --max-addresses 0, if a stranger may learn that they are on one router.");
     }
@@ -134,7 +135,7 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
         if (settings.client()) return false;
         if (settings.bridge() != null) {
             if (!settings.relay() && settings.floodfill() != FloodfillPolicy.ALWAYS) return false;
-            throw new Problem(
+            throw new BadSettings(
                     "A router behind a bridge cannot relay, since nobody can reach it.",
                     "Leave out --relay and --floodfill, or --bridge.");
         }

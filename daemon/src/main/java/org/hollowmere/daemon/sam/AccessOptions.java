@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The options with which an I2P application keeps some visitors out. None is offered here. To ignore one, like the options
+ * The options with which an I2P application keeps some visitors out. Only staying unpublished is offered here. To ignore another, like the options
  * for tuning, would serve everyone while the application believes otherwise.
  */
 final class AccessOptions {
@@ -35,6 +35,12 @@ final class AccessOptions {
                         + " could connect; remove those options, and check visitors in the application");
             }
         }
+    }
+
+    static boolean allowPublishing(Command command) {
+        return command.options().entrySet().stream()
+                .filter(option -> option.getKey().equalsIgnoreCase("i2cp.dontPublishLeaseSet"))
+                .allMatch(option -> OFF.contains(option.getValue().toLowerCase(Locale.ROOT)));
     }
 
     private static boolean restricts(String key, String value) {

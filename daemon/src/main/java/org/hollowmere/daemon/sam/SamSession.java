@@ -43,11 +43,12 @@ final class SamSession implements ByteDestination.Listener {
 
     private boolean closing;
     private boolean hasLeases;
-    private boolean hasAlias;
+    private boolean awaitsAlias;
 
     SamSession(
             Seed keys,
             boolean primary,
+            boolean publish,
             ByteDestinations byteDestinations,
             Reactor reactor,
             Runnable whenReady,
@@ -56,10 +57,11 @@ final class SamSession implements ByteDestination.Listener {
         this.primary = primary;
         this.reactor = reactor;
         this.whenReady = whenReady;
-        byteDestination = byteDestinations.publish(keys, this);
+        byteDestination = publish ? byteDestinations.publish(keys, this) : byteDestinations.unpublished(keys, this);
         this.whenFailed = whenFailed;
         starting = reactor.after(READY_WITHIN_MILLIS, this::answer);
-        byteDestination.destination().aliases().publish(I2pKeys.aliasOf(address()), this::onAliasStored);
+        awaitsAlias = publish;
+        if (publish) byteDestination.destination().aliases().publish(I2pKeys.aliasOf(address()), this::onAliasStored);
     }
 
     UnaddressedDatagrams unaddressed() {
@@ -106,7 +108,7 @@ final class SamSession implements ByteDestination.Listener {
     @Override
     public void onReady() {
         hasLeases = true;
-        if (starting.isSet()) starting.noLaterThan(reactor.now() + (hasAlias ? 0 : ALIAS_WITHIN_MILLIS));
+        if (starting.isSet()) starting.noLaterThan(reactor.now() + (awaitsAlias ? ALIAS_WITHIN_MILLIS : 0));
     }
 
     @Override
@@ -129,7 +131,7 @@ final class SamSession implements ByteDestination.Listener {
     }
 
     private void onAliasStored() {
-        hasAlias = true;
+        awaitsAlias = false;
         if (hasLeases) onReady();
     }
 

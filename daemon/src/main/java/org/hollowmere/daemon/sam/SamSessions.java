@@ -37,7 +37,13 @@ final class SamSessions {
      */
     @Nullable
     SamSession open(
-            String id, Seed keys, boolean primary, boolean mayWaitForRoom, Runnable whenReady, Runnable whenFailed)
+            String id,
+            Seed keys,
+            boolean primary,
+            boolean publish,
+            boolean mayWaitForRoom,
+            Runnable whenReady,
+            Runnable whenFailed)
             throws SamError {
         requireUnused(id);
         Address address = keys.address(crypto);
@@ -45,7 +51,7 @@ final class SamSessions {
         if (earlier != null && earlier.isClosing()) return null;
         if (byteDestinations.isOpen(keys)) throw new SamError(Result.DUPLICATED_DEST, "that destination is in use");
         try {
-            var session = new SamSession(keys, primary, byteDestinations, reactor, whenReady, whenFailed);
+            var session = new SamSession(keys, primary, publish, byteDestinations, reactor, whenReady, whenFailed);
             byAddress.put(address, session);
             if (primary) owners.put(id, session);
             return session;

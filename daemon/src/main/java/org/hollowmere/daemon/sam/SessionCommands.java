@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * SESSION CREATE, ADD and REMOVE on one connection. Options for I2P's routers, such as {@code inbound.length}, are
- * never read, so none can shorten a tunnel. Only the {@link AccessOptions} are, in order to refuse them. {@code hollowmere.slot} is ours.
+ * never read, so none can shorten a tunnel. Only the {@link AccessOptions} are. {@code hollowmere.slot} is ours.
  */
 final class SessionCommands {
     /** By then, every session that was closing when the command came has gone. */
@@ -81,12 +81,16 @@ final class SessionCommands {
                 : given;
         Seed keys = parse(key);
         OwnSlots slot = slot(command);
+        boolean publish = AccessOptions.allowPublishing(command);
+        if (!publish && command.option("hollowmere.slot") != null)
+            throw new SamError("a session with a slot must be published");
         Reactor reactor = bridge.ports.reactor();
         boolean primary = style(command).equals("PRIMARY") || style(command).equals("MASTER");
         SamSession created = bridge.sessions.open(
                 named,
                 keys,
                 primary,
+                publish,
                 reactor.now() < waitUntil,
                 () -> answerLate.accept("SESSION STATUS RESULT=OK DESTINATION=" + key),
                 this::giveUp);

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.hollowmere.client.Client;
@@ -75,13 +76,45 @@ class BadInputIT {
     @Test
     void uselessBootstrapFile() throws Exception {
         expect(
-                1,
+                2,
                 "add --testnet",
                 hollowmere("router", "--data", data, "--listen", "127.0.0.1:" + port, "--bootstrap", bootstrap));
         Files.writeString(bootstrap, "\n" + Files.readString(bootstrap).strip() + "aa");
-        expect(1, "Line 4 of the bootstrap file", hollowmere(router()));
+        expect(2, "Line 4 of the bootstrap file", hollowmere(router()));
         Files.writeString(bootstrap, "");
-        expect(1, "the bootstrap list is empty", hollowmere(router()));
+        expect(2, "the bootstrap list is empty", hollowmere(router()));
+    }
+
+    /** The systemd unit gives up on that status alone. */
+    @Test
+    void settingsThatARouterRefusesAreBadUsage() throws Exception {
+        expect(2, "does not relay", hollowmere("router", "--data", data, "--monthly-cap", "500GB"));
+        expect(2, "opens no destinations", hollowmere("router", "--data", data, "--relay", "--socks", port));
+        expect(2, "cannot have --socks", hollowmere("router", "--data", data, "--sleep", "--socks", port));
+    }
+
+    @Test
+    void withNoHomeDataGoesNowhereByItself() throws Exception {
+        Map<String, String> homeless = Map.of("HOME", "", "XDG_DATA_HOME", "", "HOLLOWMERE_JAVA_OPTS", "-Duser.home=?");
+        for (String command : List.of("card --listen 127.0.0.1:9", "keys list", "desk list", "testnet status")) {
+            try (Run run = Run.start(homeless, (Object[]) command.split(" ", -1))) {
+                expect(2, "no home folder", run.finish());
+            }
+        }
+        try (Run run = Run.start(homeless, "card", "--listen", "127.0.0.1:9", "--data", data)) {
+            run.finish().succeeded();
+        }
+    }
+
+    @Test
+    void aCrashWritesNoMemoryToTheDisk() throws Exception {
+        try (Run running = Run.start(router())) {
+            running.awaitLine("Started");
+            Path process = Path.of("/proc", Long.toString(running.process().pid()));
+            assertThat(Files.readString(process.resolve("limits"))).containsPattern("Max core file size +0 +0 ");
+            assertThat(Files.readString(process.resolve("coredump_filter")).strip())
+                    .matches("0+");
+        }
     }
 
     @Test

@@ -144,6 +144,29 @@ class SamSessionTest {
                 .contains("RESULT=INVALID_KEY");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "i2cp.dontPublishLeaseSet=true, false",
+        "i2cp.dontpublishleaseset=TRUE, false",
+        "i2cp.dontPublishLeaseSet=false, true"
+    })
+    void aSessionThatAsksNotToBePublishedCanCallButCannotBeFound(String option, boolean isFound)
+            throws IOException, Malformed {
+        SamClient.Created server = sam.create("STYLE=STREAM ID=server");
+        SamClient.Created shy = sam.create("STYLE=STREAM ID=shy " + option);
+
+        assertThat(server.control().ask("NAMING LOOKUP NAME=" + shy.name()).contains("RESULT=OK"))
+                .isEqualTo(isFound);
+        assertThat(sam.hello().ask("STREAM ACCEPT ID=shy")).contains("RESULT=OK");
+        assertThat(sam.hello()
+                        .ask("STREAM CONNECT ID=server DESTINATION=" + shy.destination())
+                        .contains("RESULT=OK"))
+                .isEqualTo(isFound);
+        assertThat(sam.hello().ask("STREAM ACCEPT ID=server")).contains("RESULT=OK");
+        assertThat(sam.hello().ask("STREAM CONNECT ID=shy DESTINATION=" + server.destination()))
+                .contains("RESULT=OK");
+    }
+
     @Test
     void namesAreLookedUpAndPipelinedCommandsAnsweredInOrder() throws IOException, Malformed {
         TcpApp client = sam.hello();

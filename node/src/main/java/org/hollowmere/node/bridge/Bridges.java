@@ -17,6 +17,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.store.SmallFiles;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ public final class Bridges {
     /** {@code source} names the text in messages, as in "the bridge file x". */
     public static Bridges parse(String text, String source) throws Problem {
         if (text.length() > MAX_BYTES)
-            throw new Problem("There is too much text in " + source + ".", HOW_TO_GET_ONE + ".");
+            throw new BadSettings("There is too much text in " + source + ".", HOW_TO_GET_ONE + ".");
         Crypto crypto = new SodiumCrypto();
         var lines = new ArrayList<String>();
         var cards = new ArrayList<BridgeCard>();
@@ -76,15 +77,16 @@ public final class Bridges {
                 else throw new Malformed("there can be only one proxy");
                 if (cards.size() > MAX_CARDS) throw new Malformed("there can be at most " + MAX_CARDS + " bridges");
             } catch (Malformed e) {
-                throw new Problem(
+                throw new BadSettings(
                         "Line " + number + " of " + source + " cannot be used: " + e.getMessage() + ".",
                         "Copy it again, or remove it.");
             }
             lines.add(line);
         }
-        if (cards.isEmpty()) throw new Problem("There is no bridge's card in " + source + ".", HOW_TO_GET_ONE + ".");
+        if (cards.isEmpty())
+            throw new BadSettings("There is no bridge's card in " + source + ".", HOW_TO_GET_ONE + ".");
         if ((proxy == null || !proxy.socks()) && cards.stream().anyMatch(Bridges::needsTransport)) {
-            throw new Problem(
+            throw new BadSettings(
                     "A bridge in " + source + " can be reached only through a pluggable transport, such as obfs4proxy.",
                     "Start that, and add a line with its port: proxy socks5://127.0.0.1:PORT");
         }

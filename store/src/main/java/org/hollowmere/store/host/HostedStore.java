@@ -17,6 +17,7 @@ import org.hollowmere.store.rpc.StreamNetwork;
 import org.hollowmere.store.rpc.StreamServer;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
@@ -46,13 +47,13 @@ public final class HostedStore {
         try {
             SeatKey key = parser.parse(new String(SmallFiles.read(file, MAX_KEY_FILE), ISO_8859_1));
             if (key.purpose().equals(purpose)) return key;
-            throw new Problem(
+            throw new BadSettings(
                     file + " is the key of a " + key.purpose() + " host, not of a " + purpose + " host.",
                     "Give it to the option for that kind of host.");
         } catch (IOException e) {
             throw Problem.cannot("read the host key " + file, e, hint);
         } catch (Malformed e) {
-            throw new Problem(file + " is not a host key: " + e.getMessage() + ".", Encoding.advice(e, hint));
+            throw new BadSettings(file + " is not a host key: " + e.getMessage() + ".", Encoding.advice(e, hint));
         }
     }
 
@@ -91,7 +92,7 @@ public final class HostedStore {
                     e,
                     "It has been left as it is. Check that the host key is the right one. If it is, move the folder away: the host then copies from the others.");
         } catch (Refused _) {
-            throw new Problem(
+            throw new BadSettings(
                     "The router's limits leave no room for the " + key.purpose() + " host.",
                     "Raise --max-addresses or --max-tunnels.");
         }
