@@ -211,7 +211,7 @@ final class RecordTable implements Holdings, Closeable {
     void markProvisional(List<Long> positions) throws IOException {
         if (positions.isEmpty()) return;
         provisional = positions;
-        database.update("REPLACE INTO label VALUES (1, ?)", (Object) toBytes(positions));
+        database.updateBookkeeping("REPLACE INTO label VALUES (1, ?)", (Object) toBytes(positions));
     }
 
     /** A transaction of its own, if there are provisional rows. It keeps those at these positions, and erases the others. */
@@ -222,7 +222,7 @@ final class RecordTable implements Holdings, Closeable {
                 if (kept.contains(at)) continue;
                 for (Row row : rows("position = ?", at)) erase(row);
             }
-            database.update("UPDATE label SET bytes = ? WHERE only = 1", (Object) toBytes(List.of()));
+            database.updateBookkeeping("UPDATE label SET bytes = ? WHERE only = 1", (Object) toBytes(List.of()));
         });
         provisional = List.of();
     }
@@ -233,7 +233,7 @@ final class RecordTable implements Holdings, Closeable {
         long length = count == 0 ? 0 : (long) (count - 1) * chunks.length(0) + chunks.length(count - 1);
         count(entry.account(), 0, length - progress(entry.id()).bytes);
         var progress = new Progress(count, length, count == chunks.count() ? Entry.NEVER : keepUntil);
-        database.update(
+        database.updateBookkeeping(
                 "REPLACE INTO chunks VALUES (?, ?, ?, ?, ?)",
                 entry.id(),
                 count,

@@ -31,7 +31,7 @@ import org.sqlite.SQLiteErrorCode;
 /**
  * An SQLite file in which a commit is synced, and what is deleted is overwritten. It has a rollback journal, since a
  * write-ahead log would keep deleted rows. The journal has copies of them too, so it keeps its blocks, and is
- * overwritten after each commit that deletes, as are the copies in the file itself. For one thread at a time.
+ * overwritten after each commit that deletes or replaces, as are the copies in the file itself. For one thread at a time.
  */
 public final class Database implements Closeable {
     private static final List<String> SETTINGS = List.of(
@@ -199,9 +199,14 @@ public final class Database implements Closeable {
         }
     }
 
-    /** An {@link Id} is bound as its bytes. */
+    /** Whatever it deletes or overwrites is erased from the disk. An {@link Id} is bound as its bytes. */
     public void update(String sql, @Nullable Object... values) throws IOException {
-        hasDeletedRows |= sql.startsWith("DELETE");
+        hasDeletedRows |= !sql.startsWith("INSERT INTO") || sql.contains("DO UPDATE");
+        updateBookkeeping(sql, values);
+    }
+
+    /** For a change whose old values are no secret. They may stay in the journal, which saves a sync. */
+    public void updateBookkeeping(String sql, @Nullable Object... values) throws IOException {
         if (inTransaction) execute(sql, values);
         else transaction(() -> execute(sql, values));
     }
@@ -242,7 +247,7 @@ public final class Database implements Closeable {
                             .equals(schema.stream().sorted().toList())
                     && query("PRAGMA integrity_check(1)", row -> row.getString(1))
                             .equals(List.of("ok"))
-                    && !hasUnknownWriteVersion();
+                    && (inTransaction || !hasUnknownWriteVersion());
         } catch (Damaged _) {
             return false;
         }
@@ -272,7 +277,6 @@ public final class Database implements Closeable {
         try {
             for (String table :
                     query("SELECT name FROM sqlite_schema WHERE " + IS_STATISTICS, row -> row.getString(1))) {
-                hasDeletedRows = true;
                 update("DROP TABLE " + table);
             }
         } catch (IOException _) {
@@ -474,7 +478,10 @@ public final class Database implements Closeable {
                 || (code == SQLiteErrorCode.SQLITE_READONLY.code && hasUnknownWriteVersion());
     }
 
-    /** SQLite takes such a file for one that is read-only. */
+    /**
+     * SQLite takes such a file for one that is read-only, so none has a transaction open. Never ask during one: closing
+     * any descriptor of a file releases the process's locks on it.
+     */
     private boolean hasUnknownWriteVersion() throws IOException {
         try (var header = Files.newInputStream(file)) {
             header.skipNBytes(WRITE_VERSION_AT);

@@ -1,5 +1,6 @@
 package org.hollowmere.store.sql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,8 @@ import org.hollowmere.store.FaultyDisk;
 import org.hollowmere.store.platform.Disk;
 import org.hollowmere.store.platform.Platform;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +88,53 @@ class DatabaseTest {
             assertThat(synced.getFirst()).hasSizeGreaterThan(4096).containsOnly(0);
             assertThat(database.number("SELECT count(*) FROM t")).isEqualTo(1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "REPLACE INTO t VALUES (1, 'other')",
+                "INSERT OR REPLACE INTO t VALUES (1, 'other')",
+                "INSERT INTO t VALUES (1, 'other') ON CONFLICT DO UPDATE SET value = 'other'",
+                "UPDATE t SET value = NULL"
+            })
+    void aValueThatIsOverwrittenStaysInNoFile(String change, @TempDir Path folder) throws IOException {
+        List<String> schema = List.of("CREATE TABLE t (id INTEGER PRIMARY KEY, value TEXT)");
+        try (Database database = Database.open(folder.resolve("a.db"), 1, schema)) {
+            database.update("INSERT INTO t VALUES (1, 'first draft')");
+            database.update(change);
+        }
+        for (String name : List.of("a.db", "a.db-journal"))
+            assertThat(Files.readString(folder.resolve(name), ISO_8859_1)).doesNotContain("first draft");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void checkingAFileInATransactionKeepsItsLocks(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("a.db");
+        List<String> schema = List.of("CREATE TABLE t (value TEXT)");
+        try (Database database = Database.open(file, 1, schema)) {
+            String inode = ":" + Files.getAttribute(file, "unix:ino") + " ";
+            database.transaction(() -> {
+                assertThat(database.isSound(schema)).isTrue();
+                assertThat(locksOfThisProcess()).anyMatch(lock -> lock.contains("WRITE") && lock.contains(inode));
+            });
+        }
+    }
+
+    /** Not from /proc/locks, which can skip a line while other processes take locks. */
+    private static List<String> locksOfThisProcess() throws IOException {
+        var locks = new ArrayList<String>();
+        try (var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fdinfo"))) {
+            for (Path descriptor : descriptors) {
+                try {
+                    locks.addAll(Files.readAllLines(descriptor));
+                } catch (IOException _) {
+                    // Another test has closed it meanwhile.
+                }
+            }
+        }
+        return locks;
     }
 
     @Test
