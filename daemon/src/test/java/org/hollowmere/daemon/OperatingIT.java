@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.daemon.fixture.Events;
@@ -145,6 +147,9 @@ class OperatingIT {
         Tools.run("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
         Tools.run("bash", "-c", "dpkg-deb --field \"$0\"/hollowmere_*.deb Version | grep -E '[+][0-9]{14}$'", work);
         Path deb = work.resolve("deb");
+        assertLinksOpen(work.resolve("tar"));
+        assertLinksOpen(deb.resolve("usr/share/doc/hollowmere"));
+        assertLicencesAreListed(work.resolve("tar"));
         // The e-mail is held back, which ends the command once the PDF has been drawn.
         String cleaning = """
                 set -e; cd "$0"; tar/hollowmere newsroom init Courier --dir stick
@@ -235,5 +240,33 @@ class OperatingIT {
 
     private static double secondsSince(long start) {
         return (System.nanoTime() - start) / 1e9;
+    }
+
+    private static void assertLinksOpen(Path documents) throws IOException {
+        var targets = new ArrayList<Path>();
+        try (var files = Files.walk(documents)) {
+            for (Path page : files.filter(
+                            it -> it.toString().endsWith(".md") && !it.startsWith(documents.resolve("runtime")))
+                    .toList()) {
+                Pattern.compile("]\\(([^):#]+)[#)]")
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+            }
+        }
+        assertThat(targets).hasSizeGreaterThan(200).filteredOn(Files::notExists).isEmpty();
+    }
+
+    private static void assertLicencesAreListed(Path program) throws IOException {
+        String names = Pattern.compile("`([a-z0-9*-]+)`")
+                .matcher(Files.readString(program.resolve("docs/third-party.md")))
+                .results()
+                .map(name -> name.group(1).replace("*", ".*"))
+                .collect(Collectors.joining("|"));
+        try (var jars = Files.list(program.resolve("lib"))) {
+            assertThat(jars.map(jar -> jar.getFileName().toString()))
+                    .as("jars that docs/third-party.md lacks")
+                    .allMatch(jar -> jar.matches("(hollowmere-.*|" + names + ")\\.jar"));
+        }
     }
 }
