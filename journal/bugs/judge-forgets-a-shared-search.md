@@ -15,4 +15,4 @@ The offline address's search had begun 1.7 s later than that one.
 A second reader agreed that the judge was wrong. It found a first version too lax, since that counted sends too, which outlive their searches.
 By its reading a like race remains: the floodfills of one key may be sure later than those of another.
 
-**Cost.** None.
+**Later.** The product was at fault after all, and [the exception is gone](lookup-times-out-early.md).

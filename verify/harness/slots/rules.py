@@ -10,7 +10,7 @@ from common.rules import Cases, Registrar, Weight
 from router.record import FRESH_S, OUT, RESTART_S, RouterRecord
 from router.rules import delivery, health, lookups, requests
 
-FAILOVER_S, RECORD_S, SEARCH_S = 5, 24, 10
+FAILOVER_S, RECORD_S = 5, 24
 rule = Registrar("slots")
 both = Registrar("slots", "drops")
 
@@ -108,23 +108,16 @@ def only_readers_are_heard(h: SlotsRecord) -> Cases:
             yield "R78 wrong-reader", got.reader == s.using, got, got.reader
 
 
-def _joins(later: Entry, earlier: Entry) -> bool:
-    """A destination's requests for one address share the search that is under way, and its result."""
-    ended = min(earlier.t, earlier.asked + SEARCH_S)
-    return bool(later.conn == earlier.conn and later.asked < ended)
-
-
 @rule("R78 outsider-answered", "R78 outsider-not-told-not-found")
 def outsiders_get_nothing(h: SlotsRecord) -> Cases:
     """As for an address that is offline, which floodfills that have only just started do not deny either."""
     sure = min((c.t for c in h.calls["lookup"] if c.to == "offline" and c.error == "not_found"), default=0)
     asks = [c for c in h.calls["lookup"] + h.calls["send"] if c.to == "club" and not c.i]
-    early = [c for c in asks if c.op == "lookup" and c.asked < sure]
     for c in asks:
         out = max(h.revoked.get((c.using, n), NEVER) for n in h.start.slots) if c.using != "club" else -NEVER
         if c.asked > out + RECORD_S and c.ok is not None:
             yield "R78 outsider-answered", not (c.delivered if c.op == "send" else c.ok), c
-            denied = (c.result or c.error) == "not_found" or c.asked < sure or any(_joins(c, e) for e in early)
+            denied = (c.result or c.error) == "not_found" or c.asked < sure
             yield "R78 outsider-not-told-not-found", denied, c, c.using, c.result
 
 

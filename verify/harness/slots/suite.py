@@ -67,6 +67,7 @@ SAMPLE = Sample(
         ("R78 outsider-answered", {"refused": dict(ok=True, error=None)}),
         ("R78 outsider-answered", [_lookup(5, "club", "club")]),
         ("R78 outsider-not-told-not-found", {"refused": dict(error="timeout")}),
+        ("R78 outsider-not-told-not-found", _as_denials_begin(asked=7)),
         ("R78 outsider-not-told-not-found", _as_denials_begin(asked=8.5)),
         ("R78 outsider-not-told-not-found", _as_denials_begin(asked=7, conn=8)),
         ("R78 outsider-not-told-not-found", _as_denials_begin(asked=12, search_ends=20)),
@@ -83,7 +84,7 @@ SAMPLE = Sample(
     [
         [_lookup(50, slot=1, version=3)],
         [send(99.9, "x/0", "site", site="site"), fail(117, "x/0")],
-        _as_denials_begin(asked=7),
+        _as_denials_begin(asked=5),
     ],
 )
 

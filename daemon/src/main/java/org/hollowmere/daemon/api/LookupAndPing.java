@@ -38,6 +38,7 @@ final class LookupAndPing implements Destination.Listener {
     private final Timer timeout;
     private @Nullable Destination throwaway;
     private boolean ready;
+    private boolean closed;
     private int lookups;
 
     LookupAndPing(RouterLoop loop) {
@@ -54,7 +55,12 @@ final class LookupAndPing implements Destination.Listener {
         Consumer<Destination> action = from -> {
             lookups++;
             invitation.ifPresent(from::useInvitation);
-            from.resolve(address, Resolver.UNCACHED, new LookupAnswer(reply, invitation.orElse(null)));
+            PatientLookup.start(
+                    loop.whileOnline(),
+                    answer -> {
+                        if (!closed) from.resolve(address, Resolver.UNCACHED, answer);
+                    },
+                    new LookupAnswer(reply, invitation.orElse(null)));
         };
         if (own != null) action.accept(own);
         else whenReady(new PendingRequest(action, reply));
@@ -74,6 +80,7 @@ final class LookupAndPing implements Destination.Listener {
     }
 
     void close() {
+        closed = true;
         pings.close();
         timeout.cancel();
         if (throwaway != null) throwaway.close();
