@@ -16,6 +16,7 @@ record LinkContext(
         LineDelay lineDelay,
         Lateness lateness,
         SlowNeighbours slow,
+        BlackHoleDetector blackHole,
         FrameMemory memory,
         LinkTable table,
         LinkListener listener,

@@ -98,6 +98,7 @@ public final class Links {
                 new LineDelay(timers, table, id),
                 new Lateness(timers),
                 new SlowNeighbours(timers, internet),
+                new BlackHoleDetector(),
                 memory,
                 table,
                 listener,
@@ -245,6 +246,11 @@ public final class Links {
         table.shed(context.timers().now());
         context.uplink().releaseAcks();
         return accepted;
+    }
+
+    /** Whether long packets vanish on every link, while short ones pass. It is only for telling the user. */
+    public boolean losesLongPackets() {
+        return context.blackHole().isDetected();
     }
 
     /** When any link last accepted a packet from another router. */

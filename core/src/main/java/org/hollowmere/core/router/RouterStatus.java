@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param knownRelays counting one for each subnet, as does {@code knownFloodfills}
  * @param size null until it has heard enough to tell
  * @param silentMillis since it last heard another router, or 0 if it never has
+ * @param losesLongPackets whether its line seems to pass only packets that are shorter than the protocol needs
  * @param uplinkKbit what its line has been seen to carry, or the operator's limit until it is seen to carry less
  * @param counters totals since the start, by their names in the application interface
  */
@@ -33,6 +34,7 @@ public record RouterStatus(
         @Nullable NetworkSize size,
         int links,
         long silentMillis,
+        boolean losesLongPackets,
         int uplinkKbit,
         int relayedTunnels,
         double reservedShare,

@@ -170,6 +170,7 @@ final class SleepingRouter implements Router, Calls.Device {
                 now.size(),
                 now.links(),
                 current ? now.silentMillis() : 0,
+                now.losesLongPackets(),
                 now.uplinkKbit(),
                 now.relayedTunnels(),
                 now.reservedShare(),

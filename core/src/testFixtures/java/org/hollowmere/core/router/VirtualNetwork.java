@@ -42,6 +42,9 @@ public final class VirtualNetwork {
     /** What these send takes so many milliseconds longer, as behind a full modem. */
     final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
 
+    /** Longer packets vanish, on their way to or from these machines. */
+    final Map<Endpoint, Integer> longestPackets = new HashMap<>();
+
     private final Map<Endpoint, Resident> residents = new LinkedHashMap<>();
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
     private final TreeMap<Long, List<Packet>> delayed = new TreeMap<>();
@@ -134,6 +137,8 @@ public final class VirtualNetwork {
         var packet = new Packet(now, sourceOf(from, bytes, length), to, Arrays.copyOf(bytes, length));
         tap.accept(packet);
         if (cutOff.contains(from) || cutOff.contains(to)) return;
+        if (length > Math.min(longestPackets.getOrDefault(from, length), longestPackets.getOrDefault(to, length)))
+            return;
         Integer delay = uplinkDelays.get(from);
         if (delay == null) inFlight.add(packet);
         else

@@ -18,6 +18,9 @@ public final class ErrorHints {
     static final String UNPUBLISHED =
             "The address has tunnels, but floodfills have not confirmed that it can be found. The network may be overloaded; try again.";
 
+    public static final String LOSES_LONG_PACKETS =
+            "This machine's line drops UDP packets of full size, so messages cannot pass. It needs an MTU of 1,280: check any VPN or tunnel, or use --bridge.";
+
     /** Longer than the gap between the keepalives of the quietest link. */
     private static final long CUT_OFF_AFTER_MILLIS = 20_000;
 
@@ -25,6 +28,7 @@ public final class ErrorHints {
 
     public static List<String> on(RouterStatus status) {
         var advice = new ArrayList<String>();
+        if (status.losesLongPackets()) advice.add(LOSES_LONG_PACKETS);
         if (!status.ready() || isCutOff(status)) advice.add(whyNotReady(status));
         if (isWallClockWrong(status)) {
             long error = status.wallClockErrorMillis();

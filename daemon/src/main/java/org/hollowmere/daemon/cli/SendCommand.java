@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -136,7 +137,8 @@ final class SendCommand extends ClientCommand {
     private String hintOn(Event.Failed failed, Client router) {
         try {
             Fields status = router.status();
-            if (!status.flag("ready")) return status.texts("warnings").getFirst();
+            List<String> warnings = status.texts("warnings");
+            if (!status.flag("ready") || warnings.contains(ErrorHints.LOSES_LONG_PACKETS)) return warnings.getFirst();
         } catch (IOException _) {
             return CHECK_ROUTER; // The outcome is known, and must still be reported.
         }

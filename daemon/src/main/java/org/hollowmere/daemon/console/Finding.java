@@ -61,6 +61,8 @@ record Finding(Level level, String title, String advice) {
 
     private static Finding network(SampleHistory history) {
         RouterStatus status = history.latest().status();
+        if (status.losesLongPackets())
+            return new Finding(Level.TROUBLE, "The router cannot send or receive", ErrorHints.LOSES_LONG_PACKETS);
         if (status.ready() && !ErrorHints.isCutOff(status)) {
             return new Finding(
                     Level.GOOD,

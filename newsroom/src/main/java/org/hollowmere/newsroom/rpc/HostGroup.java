@@ -364,6 +364,7 @@ public final class HostGroup {
     private Problem whyNot(Quorum quorum) {
         if (quorum.whyNot().reason() != Refusal.Reason.UNREACHABLE) return faultOf(quorum);
         if (network().isOffline()) return Text.problem("no_network");
+        if (network().losesLongPackets()) return Text.problem("long_packets");
         return network().lacksSafeRoute() ? Text.problem("no_safe_route") : faultOf(quorum);
     }
 

@@ -48,6 +48,11 @@ public interface RpcTransport {
         return false;
     }
 
+    /** Whether its line seems to drop packets of full size. It is only for telling the user why a call has failed. */
+    default boolean losesLongPackets() {
+        return false;
+    }
+
     /** Whether it has a line, and {@link #lacksSafeRoute}. That takes ten minutes or more to end, so nobody waits for it. */
     default boolean refusesToCall() {
         return lacksSafeRoute() && !isOffline();

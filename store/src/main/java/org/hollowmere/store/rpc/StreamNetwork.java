@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
@@ -105,17 +106,23 @@ public final class StreamNetwork implements RpcTransport {
     @Override
     public boolean isOffline() {
         Duration silence = timeouts().straggler();
-        try {
-            return Futures.await(loop.submit(() -> loop.router().heardAt() < loop.now() - silence.toMillis()));
-        } catch (IOException _) {
-            return false;
-        }
+        return isKnownThat(() -> loop.router().heardAt() < loop.now() - silence.toMillis());
+    }
+
+    @Override
+    public boolean losesLongPackets() {
+        return isKnownThat(() -> loop.router().status().losesLongPackets());
     }
 
     @Override
     public boolean lacksSafeRoute() {
+        return isKnownThat(destination::lacksSafeRoute);
+    }
+
+    /** False too once the router has stopped. */
+    private boolean isKnownThat(Supplier<Boolean> onRoutersThread) {
         try {
-            return Futures.await(loop.submit(destination::lacksSafeRoute));
+            return Futures.await(loop.submit(onRoutersThread));
         } catch (IOException _) {
             return false;
         }
