@@ -68,7 +68,7 @@ def begin(page):
     page.look("source-start")
     page.type("#invitation", invitation[:-3])
     page.press("main form button")
-    page.expect("not a whole invitation")
+    page.expect("That invitation cannot be used")
     assert page.value("#invitation") == invitation[:-3]
     page.look("source-mistyped-invitation")
     open_newsroom(page)

@@ -22,6 +22,8 @@ import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.node.KernelKey;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +59,20 @@ class ClientRouterTest {
                     .actual();
             assertThat(loop.submit(() -> loop.router().status().ready()).get()).isFalse();
             assertThat(router.hasJoined()).isTrue();
+        }
+    }
+
+    @Test
+    void deadCardsAreNotBlamedOnAFirewallAlone() throws Exception {
+        BootstrapOptions dead;
+        try (var relays = new LoopbackRelays(5)) {
+            dead = relays.cards(0, 1, 2);
+        }
+        try (var router = ClientRouter.start(dead, NO_PEERS)) {
+            assertThatThrownBy(() -> router.reach(invitation)).isInstanceOfSatisfying(Problem.class, problem -> {
+                assertThat(problem.what()).containsSubsequence("list of routers is out of date", "UDP");
+                assertThat(Text.hintForPage(problem)).containsSubsequence("a newer one", "bridge");
+            });
         }
     }
 

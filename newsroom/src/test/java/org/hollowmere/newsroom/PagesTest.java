@@ -174,6 +174,54 @@ class PagesTest {
         }
     }
 
+    @Test
+    void aBridgesCardOutlastsEveryMistakeAndEveryOlderTab() throws Exception {
+        var invitation =
+                new Invitation(new NewsroomId(new byte[Id.SIZE]), List.of(new Address(new byte[Id.SIZE])), List.of());
+        var anHour = new RandomDelay(Duration.ofHours(1), Duration.ofHours(1));
+        String card = BridgeCard.PREFIX + "cutshort";
+        try (var relays = new LoopbackRelays(8);
+                var site = new LocalSite(0, new SourcePages(relays.cards(0, 1, 2), "", anHour))) {
+            String connect = "invitation?invitation=" + invitation.link();
+            assertThat(ask(site, "POST", connect)).isEmpty();
+
+            assertThat(ask(site, "POST", connect.replaceFirst("aaaa", "aaba") + "&bridges=" + card))
+                    .contains("missing or mistyped", card + "</textarea>", "id=\"blocked\" open");
+            assertThat(ask(site, "POST", "call?now=yes"))
+                    .as("the direct visit has ended")
+                    .isEmpty();
+            for (String olderPage : List.of("&bridges=&bridges-shown=", "", "&use-its-routers=yes"))
+                assertThat(ask(site, "POST", connect + olderPage)).contains("Line 1 of", card + "</textarea>");
+
+            assertThat(ask(site, "POST", connect + "&bridges=&bridges-shown=" + card))
+                    .as("a page that has shown it takes it away")
+                    .isEmpty();
+            assertThat(ask(site, "GET", "")).contains("Time left");
+        }
+    }
+
+    @Test
+    void aReplyThatTwoHostsHaveDeletedLeavesThePage(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(), Upload.ProgressListener.NONE);
+            SourceSession visit = newsroom.visit(source);
+            String letter = Encoding.hex(visit.read().replies().getFirst().id());
+            try (var site = new LocalSite(0, new ConversationSite(visit))) {
+                newsroom.stop(3);
+                assertThat(ask(site, "GET", "replies")).contains(letter);
+
+                assertThat(ask(site, "POST", "check?delete=" + letter)).contains(Text.of("problem_not_deleted"));
+
+                assertThat(ask(site, "GET", "replies")).doesNotContain(letter);
+                assertThat(ask(site, "GET", "state")).as("for other tabs").contains(letter);
+            }
+        }
+    }
+
     private static void fetchInVain(LocalSite site, String path) {
         try {
             ask(site, "GET", path);

@@ -12,10 +12,16 @@ public class Problem extends Exception {
     private static final long serialVersionUID = 1;
     private final String what;
     private final String hint;
+    private final String key;
 
     /** Both are whole sentences. */
     public Problem(String what, String hint) {
+        this(what, hint, "");
+    }
+
+    Problem(String what, String hint, String key) {
         super(what + " " + hint, null, false, false);
+        this.key = key;
         this.what = what;
         this.hint = hint;
     }
@@ -32,6 +38,11 @@ public class Problem extends Exception {
 
     public String hint() {
         return hint;
+    }
+
+    /** What {@link Text#problem} made it from, and otherwise empty. */
+    public String key() {
+        return key;
     }
 
     /** What went wrong, to follow a colon. */

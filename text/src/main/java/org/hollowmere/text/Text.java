@@ -28,7 +28,7 @@ public final class Text {
 
     /** From the keys {@code problem_KEY} and {@code problem_KEY_hint}. */
     public static Problem problem(String key, Object... arguments) {
-        return new Problem(of("problem_" + key, arguments), of("problem_" + key + "_hint", arguments));
+        return new Problem(of("problem_" + key, arguments), of("problem_" + key + "_hint", arguments), key);
     }
 
     /** A hint that speaks of options or commands has other words for a page, under {@code page_problem_KEY_hint}. */

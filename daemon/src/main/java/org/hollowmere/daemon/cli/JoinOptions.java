@@ -8,6 +8,7 @@ import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -63,6 +64,11 @@ final class JoinOptions {
         boolean privately = testnet || (bootstrap == null && last.testnet());
         return new BootstrapOptions(
                 cards, privately, requireNonNullElse(upKbit, last.upKbit()), bridgesOr(last.bridges()));
+    }
+
+    /** For a command that does not open the desk. To ignore the option would be to send UDP at the next opening. */
+    void refuseBridge() throws Problem {
+        if (bridge != null) throw Text.problem("bridge_not_kept");
     }
 
     private Bridges bridgesOr(Bridges last) throws Problem {

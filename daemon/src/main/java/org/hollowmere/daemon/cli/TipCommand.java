@@ -204,6 +204,7 @@ final class TipCommand {
             if (answer.isEmpty()) output.progress(Text.of("phrase_not_asked", PHRASE));
             Optional<String> earlier = answer.filter(typed -> !typed.isBlank());
             Phrase phrase = earlier.isPresent() ? Phrases.parse(earlier.get()) : Phrase.generate(new SecureRandom());
+            Phrases.checkNotIn(text, Optional.of(phrase));
             visit(invitation, phrase, visit -> {
                 visit.allowProvisional(consents(sendUnchecked));
                 if (earlier.isPresent()) visit.resume().warnings().forEach(System.err::println);

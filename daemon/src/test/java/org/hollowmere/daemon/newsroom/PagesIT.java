@@ -62,6 +62,12 @@ class PagesIT {
         play("newsroom_clicks.py", work, "");
     }
 
+    @Test
+    @Order(4)
+    void nothingThatWasTypedOrChosenIsForgotten(@TempDir Path work) throws Exception {
+        play("newsroom_typing.py", work, "");
+    }
+
     /** With {@code -Dhollowmere.junk=1000} this is the inbox's benchmark. The proofs of work then take some minutes. */
     @Test
     @Order(3)

@@ -58,10 +58,41 @@ public final class Phrase {
 
     /** Case does not matter, and anything but a letter separates words. */
     public static Phrase parse(String text) throws Mistyped {
-        List<String> words = Pattern.compile("\\P{L}+")
+        return parse(wordsOf(text));
+    }
+
+    /** Whether a text has a whole phrase in it. Of other runs of nine of the list's words, one in 512 passes for one. */
+    public static boolean isAnyIn(String text) {
+        List<String> words = wordsOf(text);
+        return IntStream.rangeClosed(WORDS, words.size()).anyMatch(end -> isPhrase(words.subList(end - WORDS, end)));
+    }
+
+    /** Whether a text has all but two of these words close together, in any order. The rest could be guessed. */
+    public boolean isMostlyIn(String text) {
+        List<String> own = wordsOf(revealText());
+        List<String> words = wordsOf(text);
+        return IntStream.range(0, words.size())
+                .mapToObj(start -> words.subList(start, Math.min(words.size(), start + 3 * WORDS)))
+                .anyMatch(near -> own.stream().filter(near::contains).count() >= WORDS - 2);
+    }
+
+    private static boolean isPhrase(List<String> words) {
+        try {
+            var _ = parse(words);
+            return true;
+        } catch (Mistyped _) {
+            return false;
+        }
+    }
+
+    private static List<String> wordsOf(String text) {
+        return Pattern.compile("\\P{L}+")
                 .splitAsStream(text.toLowerCase(Locale.ROOT))
                 .filter(word -> !word.isEmpty())
                 .toList();
+    }
+
+    private static Phrase parse(List<String> words) throws Mistyped {
         if (words.size() != WORDS) throw new Mistyped(Mistyped.Mistake.WORD_COUNT, words.size());
         BigInteger bits = BigInteger.ZERO;
         for (int i = 0; i < WORDS; i++) {

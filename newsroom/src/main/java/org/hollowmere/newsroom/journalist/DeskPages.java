@@ -85,7 +85,11 @@ public final class DeskPages implements LocalSite.Pages {
     @Override
     public Map<String, Object> state() {
         Unlocked desk = open;
-        return desk == null ? Map.of() : Map.of("version", desk.version(), "title", desk.inbox.title());
+        if (desk == null) return Map.of();
+        int drafts = desk.threads.values().stream()
+                .mapToInt(ThreadPage::draftRevision)
+                .sum();
+        return Map.of("version", desk.version(), "title", desk.inbox.title(), "drafts", drafts);
     }
 
     @Override
@@ -126,7 +130,10 @@ public final class DeskPages implements LocalSite.Pages {
                 return;
             }
             case "POST lock" -> close();
-            case "POST check" -> check(desk.session, CHECK_TIMEOUT);
+            case "POST check" -> {
+                if (!request.fields("query").isEmpty()) desk.inbox.search(request.field("query"));
+                check(desk.session, CHECK_TIMEOUT);
+            }
             case "POST search" -> desk.inbox.search(request.field("clear").isEmpty() ? request.field("query") : "");
             case "POST change" -> desk.inbox.change(request);
             case "POST delete" -> {

@@ -96,6 +96,10 @@ public final class Inbox {
         index.label(thread, changed);
     }
 
+    synchronized Labels labelsOf(ThreadId thread) {
+        return index.labelsOf(thread);
+    }
+
     /** Decrypts {@link Search#wordsOf} each letter in turn, in no order. */
     void forEachLettersWords(BiConsumer<ThreadId, String> visitor) throws IOException {
         vault.forEach(

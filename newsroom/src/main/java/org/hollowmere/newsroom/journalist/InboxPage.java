@@ -65,8 +65,8 @@ final class InboxPage {
     }
 
     void search(String words) {
+        if (!words.strip().equals(query)) page = 0;
         query = words.strip();
-        page = 0;
     }
 
     void show(WebRequest request, Map<String, Object> values, @Nullable Problem problem) throws IOException {

@@ -20,6 +20,7 @@ import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.web.Composer;
+import org.hollowmere.newsroom.web.Draft;
 import org.hollowmere.newsroom.web.FileRows;
 import org.hollowmere.newsroom.web.WebRequest;
 import org.hollowmere.store.platform.Days;
@@ -35,12 +36,10 @@ final class ThreadPage implements AutoCloseable {
     private final Inbox inbox;
     private final ThreadId thread;
     private final Composer composer = new Composer();
+    private final Draft draft = new Draft(new SavedDraft());
 
     /** Shown once. */
     private final AtomicReference<String> receipt = new AtomicReference<>("");
-
-    /** The text that the disk would not take, so that it outlasts the page, if not the lock. */
-    private volatile @Nullable String unsavedDraft;
 
     ThreadPage(JournalistSession session, ThreadId thread) {
         this.session = session;
@@ -60,6 +59,10 @@ final class ThreadPage implements AutoCloseable {
         if (request.route().equals("GET thread")) show(request, values, null);
     }
 
+    int draftRevision() {
+        return draft.revision();
+    }
+
     @Override
     public void close() {
         composer.close();
@@ -67,7 +70,7 @@ final class ThreadPage implements AutoCloseable {
 
     private void change(WebRequest request) throws IOException, Problem {
         String address = address();
-        if (request.route().matches("POST (draft|send)")) saveDraft(request.field("text"));
+        if (draft.serve(request)) return;
         if (composer.serve(request, this::reply, address)) {
             if (request.route().matches("POST (attach|detach)")) {
                 inbox.label(thread, labels -> labels.withDraft(labels.draft(), composer.hasFiles()));
@@ -77,7 +80,6 @@ final class ThreadPage implements AutoCloseable {
         switch (request.route()) {
             case "GET thread" -> {}
             case "GET file" -> save(request);
-            case "POST draft" -> request.json(Json.object());
             case "POST label" -> {
                 String name = request.field("name");
                 String star = request.field("star");
@@ -89,16 +91,6 @@ final class ThreadPage implements AutoCloseable {
         }
     }
 
-    private void saveDraft(String text) throws Problem {
-        try {
-            inbox.label(thread, labels -> labels.withDraft(text, labels.draftHadFiles()));
-            unsavedDraft = null;
-        } catch (IOException e) {
-            unsavedDraft = text;
-            throw desk.problem(e);
-        }
-    }
-
     private void reply(String text, List<Attachment> files, Upload.ProgressListener listener) throws Problem {
         int copies = session.connected().reply(thread, text, files, listener);
         receipt.set(
@@ -106,10 +98,10 @@ final class ThreadPage implements AutoCloseable {
         // This keeps hosts from taking the reply for mail that nobody has seen.
         Thread.startVirtualThread(session::check);
         try {
-            inbox.label(thread, labels -> labels.withDraft("", false));
-        } catch (IOException _) {
+            draft.onSent(text);
+            inbox.label(thread, labels -> labels.withDraft(labels.draft(), false));
+        } catch (IOException | Problem _) {
             // The reply has been sent, so this must not look like its failure.
-            unsavedDraft = "";
         }
     }
 
@@ -142,13 +134,8 @@ final class ThreadPage implements AutoCloseable {
         for (Entry entry : letters) described.add(describe(entry, contents));
         Labels labels = summary.labels();
         values.putAll(InboxPage.describe(summary));
-        values.putAll(Json.object(
-                "letters",
-                described,
-                "draft",
-                requireNonNullElse(unsavedDraft, labels.draft()),
-                "keep_open",
-                Text.of("desk_keep_open")));
+        values.putAll(draft.describe());
+        values.putAll(Json.object("letters", described, "keep_open", Text.of("desk_keep_open")));
         values.putAll(Json.object("own_name", labels.name(), "made_up_name", summary.name()));
         values.put("deleted_elsewhere", summary.deletedElsewhere());
         values.put("files_dropped", labels.draftHadFiles() && !composer.hasFiles());
@@ -230,5 +217,26 @@ final class ThreadPage implements AutoCloseable {
             values.put("not_fetched", Text.of("desk_files_pending", erasedOn));
         }
         return values;
+    }
+
+    private final class SavedDraft implements Draft.Store {
+        /** The text that the disk would not take, so that it outlasts the page, if not the lock. */
+        private @Nullable String unsaved;
+
+        @Override
+        public String read() {
+            return requireNonNullElse(unsaved, inbox.labelsOf(thread).draft());
+        }
+
+        @Override
+        public void write(String text) throws Problem {
+            try {
+                inbox.label(thread, labels -> labels.withDraft(text, labels.draftHadFiles()));
+                unsaved = null;
+            } catch (IOException e) {
+                unsaved = text;
+                throw desk.problem(e);
+            }
+        }
     }
 }

@@ -23,8 +23,8 @@ public final class Invitations {
     public static Invitation fromLink(String link) throws Problem {
         try {
             return Invitation.parse(link);
-        } catch (Malformed _) {
-            throw Text.problem("bad_invitation", Invitation.PREFIX);
+        } catch (Malformed e) {
+            throw Text.problem("bad_invitation", String.valueOf(e.getMessage()), Invitation.PREFIX);
         }
     }
 

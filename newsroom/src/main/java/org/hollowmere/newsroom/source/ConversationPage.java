@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,8 +14,10 @@ import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.Phrase;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.web.Composer;
+import org.hollowmere.newsroom.web.Draft;
 import org.hollowmere.newsroom.web.FileRows;
 import org.hollowmere.newsroom.web.WebRequest;
 import org.hollowmere.store.client.Assurance;
@@ -28,7 +31,7 @@ final class ConversationPage {
     /** The text and the files of the message that is being written. */
     static final class Unsent implements AutoCloseable {
         private final Composer composer = new Composer();
-        private volatile String text = "";
+        private final Draft draft = new Draft(new Draft.InMemory());
 
         @Override
         public void close() {
@@ -39,6 +42,7 @@ final class ConversationPage {
     private final SourceSession session;
     private final Unsent unsent;
     private final Composer composer;
+    private final Optional<Phrase> phrase;
 
     /** Tells a tab that still shows the conversation of another phrase. */
     private final String id = UUID.randomUUID().toString();
@@ -55,7 +59,8 @@ final class ConversationPage {
     /** A browser says only that a download has failed, so the page says why. */
     private volatile String lostFile = "";
 
-    ConversationPage(SourceSession session, Unsent unsent) {
+    ConversationPage(SourceSession session, Unsent unsent, Optional<Phrase> phrase) {
+        this.phrase = phrase;
         this.session = session;
         this.unsent = unsent;
         composer = unsent.composer;
@@ -68,18 +73,20 @@ final class ConversationPage {
     }
 
     private void read() throws Problem {
-        thread = session.read();
+        SourceThread fresh = session.read();
+        thread = fresh;
+        // A host that was away may still have one, and the source must be able to delete it again.
+        fresh.replies().forEach(reply -> deletedReplies.remove(Encoding.hex(reply.id())));
         lostFile = "";
         readSinceSending = true;
     }
 
     void serve(WebRequest request) throws IOException, Problem {
-        if (request.route().matches("POST (draft|send|check)")) unsent.text = request.field("text");
+        if (unsent.draft.serve(request)) return;
         if (request.route().equals("POST send"))
             session.allowProvisional(!request.field("provisional").isEmpty());
         if (composer.serve(request, this::send, "")) return;
         switch (request.route()) {
-            case "POST draft" -> request.json(Json.object());
             case "GET file" -> save(request);
             case "POST check" -> check(request);
             default -> request.redirect("");
@@ -92,13 +99,14 @@ final class ConversationPage {
         Map<String, Object> values = composer.describe();
         SourceSession.Sent sent = lastSent;
         SourceThread known = thread;
-        values.putAll(Json.object("conversation", id, "draft", unsent.text, "keep_open", Text.of("source_keep_open")));
+        values.putAll(Json.object("conversation", id, "keep_open", Text.of("source_keep_open")));
+        values.putAll(unsent.draft.describe());
         values.put("receipt", sent == null ? "" : sent.describe());
         values.put("one_copy", sent != null && sent.copies() < 2);
         values.put("has_history", known != null || sent != null);
         String whyNoReplies =
                 known != null && readSinceSending ? known.whyNoReplies() : Text.of("source_replies_later");
-        values.put("no_replies", known == null || known.replies().isEmpty() ? whyNoReplies : "");
+        values.put("no_replies", replies().isEmpty() ? whyNoReplies : "");
         values.put(
                 "tips", known != null && readSinceSending ? known.describeTips().orElse("") : "");
         values.put("roster_warning", session.rosterWarning().orElse(""));
@@ -118,28 +126,36 @@ final class ConversationPage {
     /** For {@code source.js}. */
     Map<String, Object> state() {
         String saving = beingSaved.stream().map(FileBeingSaved::describe).collect(Collectors.joining(" "));
-        return Json.object(
-                "conversation", id, "activity", saving, "lostFile", lostFile, "deleted", List.copyOf(deletedReplies));
+        Map<String, Object> state = Json.object("conversation", id, "activity", saving, "lostFile", lostFile);
+        state.putAll(Json.object("deleted", List.copyOf(deletedReplies), "drafts", unsent.draft.revision()));
+        return state;
     }
 
     boolean hasTriedToSend() {
         return triedToSend;
     }
 
+    /** Whether nothing is known to be stored under its phrase. */
+    boolean mayBeMistyped() {
+        SourceThread known = thread;
+        return !triedToSend && known != null && known.isEmpty();
+    }
+
     /** Before another phrase is used. What has been written is kept. */
     void leave(WebRequest request) throws IOException, Problem {
         if (composer.isSending()) throw Text.problem("already_sending");
-        if (!request.fields("text").isEmpty()) unsent.text = request.field("text");
+        unsent.draft.save(request);
     }
 
     /** Never during a {@link #look}, whose count of tips would lack this one. */
     private synchronized void send(String text, List<Attachment> files, Upload.ProgressListener listener)
             throws Problem {
+        Phrases.checkNotIn(text, phrase);
         triedToSend = true;
         lastSent = null;
         readSinceSending = false;
         lastSent = session.send(text, files, listener);
-        unsent.text = "";
+        unsent.draft.onSent(text);
     }
 
     /** The browser is told the length, so it reports a file that breaks off as failed. */
@@ -173,19 +189,18 @@ final class ConversationPage {
     }
 
     private void check(WebRequest request) throws IOException, Problem {
+        unsent.draft.save(request);
         if (composer.isSending()) throw Text.problem("already_sending");
         look(request.field("delete"), request.field("abandon"));
         request.redirect("");
     }
 
     private synchronized void look(String replyToDelete, String uploadToAbandon) throws Problem {
-        for (SourceThread.Reply reply : replies()) {
-            if (!Encoding.hex(reply.id()).equals(replyToDelete)) continue;
-            session.delete(reply);
-            deletedReplies.add(replyToDelete);
-        }
-        for (UnfinishedUpload upload : session.unfinished()) {
-            if (upload.id().equals(uploadToAbandon)) session.abandon(upload);
+        try {
+            erase(replyToDelete, uploadToAbandon);
+        } catch (Problem e) {
+            showWhatIsLeft(replyToDelete);
+            throw e;
         }
         read();
         SourceSession.Sent sent = lastSent;
@@ -194,6 +209,28 @@ final class ConversationPage {
                         && !session.settleIfDeleted(sent.items().getFirst())
                 ? session.recount(sent)
                 : null;
+    }
+
+    private void erase(String replyToDelete, String uploadToAbandon) throws Problem {
+        for (SourceThread.Reply reply : replies()) {
+            if (!Encoding.hex(reply.id()).equals(replyToDelete)) continue;
+            session.delete(reply);
+            deletedReplies.add(replyToDelete);
+        }
+        for (UnfinishedUpload upload : session.unfinished()) {
+            if (upload.id().equals(uploadToAbandon)) session.abandon(upload);
+        }
+    }
+
+    /** A deletion that not every host has confirmed may have taken effect all the same. */
+    private void showWhatIsLeft(String replyToDelete) {
+        try {
+            read();
+            if (replies().stream().noneMatch(reply -> Encoding.hex(reply.id()).equals(replyToDelete)))
+                deletedReplies.add(replyToDelete);
+        } catch (Problem _) {
+            // The deletion's own failure says more.
+        }
     }
 
     private static Map<String, Object> describe(SourceThread.Reply reply) {
@@ -212,6 +249,10 @@ final class ConversationPage {
 
     private List<SourceThread.Reply> replies() {
         SourceThread known = thread;
-        return known == null ? List.of() : known.replies();
+        if (known == null) return List.of();
+        // The reading after a deletion may have failed.
+        return known.replies().stream()
+                .filter(reply -> !deletedReplies.contains(Encoding.hex(reply.id())))
+                .toList();
     }
 }

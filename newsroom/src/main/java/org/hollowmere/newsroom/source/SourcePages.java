@@ -20,13 +20,15 @@ import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
-import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** The source's side: the invitation, whose it is, the phrase, and the conversation. It writes nothing to a disk. */
 public final class SourcePages implements LocalSite.Pages {
+    /** The waiting page, after Continue was pressed before its time. */
+    private static final String TOO_EARLY = "?early=yes";
+
     private record Newsroom(Invitation invitation, HostGroup hosts, DirectoryView view, boolean smallNetwork) {
         Roster.Terms terms() {
             return view.directory().roster().terms();
@@ -47,8 +49,8 @@ public final class SourcePages implements LocalSite.Pages {
     private final RandomDelay beforeCalling;
     private final WitnessStore witnesses;
     private final VisitGap gap;
+    private final BridgeChoice bridges = new BridgeChoice();
     private volatile String invitationText;
-    private volatile String bridgesText = "";
     private volatile @Nullable ClientRouter router;
     private volatile @Nullable Planned planned;
     private volatile @Nullable Joined waiting;
@@ -62,6 +64,9 @@ public final class SourcePages implements LocalSite.Pages {
     private volatile Optional<Phrase> newPhrase = Optional.empty();
 
     private volatile boolean phraseKept;
+
+    /** As it was typed. It is offered for correction only if it has opened nothing. */
+    private volatile String typedPhrase = "";
 
     /** {@code invitation} fills in the first page, and may be empty. */
     public SourcePages(BootstrapOptions joining, String invitation) {
@@ -87,6 +92,7 @@ public final class SourcePages implements LocalSite.Pages {
             switch (request.route()) {
                 case "GET" -> show(request, null);
                 case "POST invitation" -> connect(request);
+                case "POST bridges" -> keepBridges(request);
                 case "POST call" -> endWait(request);
                 case "POST back" -> forgetNewsroom(request);
                 case "POST other-phrase" -> forgetPhrase(request);
@@ -135,25 +141,31 @@ public final class SourcePages implements LocalSite.Pages {
 
     private synchronized void connect(WebRequest request) throws IOException, Problem {
         if (conversation != null) {
+            if (bridges.differsFrom(request)) throw Text.problem("bridge_too_late");
             request.redirect("");
             return;
         }
+        // Before anything can fail, so that no earlier way of joining outlasts this choice.
+        bridges.take(request);
         invitationText = request.field("invitation");
+        planned = null;
+        waiting = null;
+        newsroom = null;
+        if (router != null) router.close();
         Invitation invitation = Invitations.fromLink(invitationText);
         boolean consented = !request.field("use-its-routers").isEmpty();
-        // The page that asks for that consent has no field for bridges, and must not switch them off.
-        if (!consented) bridgesText = request.field("bridges");
-        BootstrapOptions chosen = bridgesText.isBlank()
-                ? joining
-                : joining.through(Bridges.parse(bridgesText, Text.of("source_bridges_source")));
+        BootstrapOptions chosen = BridgeChoice.through(bridges.text(), joining);
         if (consented
                 && joining.isPrivateNetwork()
                 && !joining.by(invitation.routers()).isPrivateNetwork())
             throw Text.problem("public_routers_on_testnet");
-        waiting = null;
-        newsroom = null;
-        if (router != null) router.close();
         join(request, new Planned(invitation, consented ? chosen.by(invitation.routers()) : chosen, consented), false);
+    }
+
+    /** As they are pasted, for a page that is loaded again. Once a visit has begun, only Continue changes them. */
+    private synchronized void keepBridges(WebRequest request) throws IOException {
+        if (planned == null && waiting == null && newsroom == null) bridges.take(request);
+        request.json(Json.object());
     }
 
     private void join(WebRequest request, Planned visit, boolean atOnce) throws IOException, Problem {
@@ -169,7 +181,7 @@ public final class SourcePages implements LocalSite.Pages {
                 gap.onStarted(started::isRunning);
                 reach(started, invitation);
             }
-            request.redirect("");
+            request.redirect(planned != null && request.path().equals("call") ? TOO_EARLY : "");
         } catch (Problem e) {
             if (visit.byItsRouters || invitation.routers().isEmpty() || (router != null && router.hasJoined())) throw e;
             request.page(
@@ -196,7 +208,7 @@ public final class SourcePages implements LocalSite.Pages {
         }
         Joined joined = waiting;
         if (joined != null && (joined.untilCall().isZero() || atOnce)) call(joined);
-        request.redirect("");
+        request.redirect(waiting != null ? TOO_EARLY : "");
     }
 
     private void call(Joined joined) throws Problem {
@@ -207,6 +219,7 @@ public final class SourcePages implements LocalSite.Pages {
     private synchronized void forgetNewsroom(WebRequest request) throws IOException {
         planned = null;
         waiting = null;
+        typedPhrase = "";
         if (conversation == null) newsroom = null;
         request.redirect("");
     }
@@ -215,6 +228,7 @@ public final class SourcePages implements LocalSite.Pages {
         ConversationPage open = conversation;
         if (open != null && mayForgetPhrase(open)) {
             open.leave(request);
+            if (!open.mayBeMistyped()) typedPhrase = "";
             conversation = null;
             newPhrase = Optional.empty();
             phraseKept = false;
@@ -234,9 +248,10 @@ public final class SourcePages implements LocalSite.Pages {
             if (typed.isEmpty()) SourceSession.checkOpen(view, at.hosts.dayForWriting());
             Phrase phrase = typed.orElseGet(() -> Phrase.generate(new SecureRandom()));
             var session = new SourceSession(at.hosts, view, phrase.stretch(at.invitation.newsroom()));
-            var opened = new ConversationPage(session, unsent);
+            var opened = new ConversationPage(session, unsent, Optional.of(phrase));
             if (typed.isPresent()) opened.resume();
             else newPhrase = Optional.of(phrase);
+            typedPhrase = request.field("phrase");
             conversation = opened;
         }
         request.redirect("");
@@ -247,45 +262,26 @@ public final class SourcePages implements LocalSite.Pages {
         ConversationPage open = conversation;
         Joined joined = waiting;
         if (planned != null) {
-            request.page(
-                    "source/waiting",
-                    Json.object("small_network", false, "offline", true, "activity", describeWait(gap.untilNext())),
-                    problem);
+            showWait(request, false, true, gap.untilNext(), problem);
             return;
         }
         if (joined != null) {
-            request.page(
-                    "source/waiting",
-                    Json.object(
-                            "small_network",
-                            joined.smallNetwork,
-                            "offline",
-                            false,
-                            "activity",
-                            describeWait(joined.untilCall())),
-                    problem);
+            showWait(request, joined.smallNetwork, false, joined.untilCall(), problem);
             return;
         }
         if (at == null) {
+            String cards = bridges.text();
             request.page(
                     "source/invitation",
-                    Json.object(
-                            "invitation",
-                            invitationText,
-                            "bridges",
-                            bridgesText,
-                            "has_bridges",
-                            !bridgesText.isBlank()),
+                    Json.object("invitation", invitationText, "bridges", cards, "has_bridges", !cards.isBlank()),
                     problem);
             return;
         }
         Map<String, Object> values = describe(at);
         if (open == null) {
-            values.putAll(Json.object(
-                    "phrase",
-                    request.field("phrase"),
-                    "returning",
-                    request.path().equals("return")));
+            boolean returning = request.path().equals("return");
+            values.putAll(
+                    Json.object("phrase", returning ? request.field("phrase") : typedPhrase, "returning", returning));
             request.page("source/newsroom", values, problem);
         } else {
             values.put("phrase", newPhrase.map(Phrase::revealText).orElse(""));
@@ -294,6 +290,15 @@ public final class SourcePages implements LocalSite.Pages {
             request.page(
                     newPhrase.isPresent() && !phraseKept ? "source/phrase" : "source/conversation", values, problem);
         }
+    }
+
+    private static void showWait(
+            WebRequest request, boolean smallNetwork, boolean offline, Duration left, @Nullable Problem problem)
+            throws IOException {
+        Map<String, Object> values = Json.object("small_network", smallNetwork, "offline", offline);
+        values.putAll(Json.object(
+                "activity", describeWait(left), "early", !request.field("early").isEmpty()));
+        request.page("source/waiting", values, problem);
     }
 
     private static String describeWait(Duration left) {

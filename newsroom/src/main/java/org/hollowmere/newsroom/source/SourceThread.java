@@ -173,7 +173,7 @@ public record SourceThread(
         return warnings.stream().anyMatch(warning -> warning.startsWith(Text.of("source_unverified")));
     }
 
-    private boolean isEmpty() {
+    boolean isEmpty() {
         return tips == 0 && notes.isEmpty() && replies.isEmpty();
     }
 

@@ -33,8 +33,14 @@ record AttachedFile(int id, String name, long length, Screening screening, Set<S
         if ((original || screening.cleaned().isEmpty()) && !isChosen(form, "held"))
             throw Text.problem("file_lost", name);
         boolean agreed = screening.verdict().awaitsConsent() && isChosen(form, "agreed");
-        if (screening.isHeldBack() && !original && !agreed) throw Text.problem("held_back", name);
+        if (screening.isHeldBack() && !original && !agreed) throw whyHeldBack();
         return screening.toSend(browser.file(id, name, length), number, original, isChosen(form, "own-name"));
+    }
+
+    Problem whyHeldBack() {
+        return screening.verdict().awaitsConsent()
+                ? Text.problem("not_agreed", name, Text.of("file_agree"))
+                : Text.problem("held_back", name);
     }
 
     AttachedFile withChoicesOf(WebRequest form) throws IOException {
@@ -78,6 +84,7 @@ record AttachedFile(int id, String name, long length, Screening screening, Set<S
         values.putAll(Json.object("original", original, "own_name", choices.contains("own-name")));
         boolean asks = screening.verdict().awaitsConsent();
         values.putAll(Json.object("asks", asks, "question", valueOf("agreed"), "agreed", choices.contains("agreed")));
+        values.put("agreed_outcome", screening.outcome().replace(Text.of("file_until_agreed"), Text.of("file_agreed")));
         values.put("offers_original", original || (holds && (cleaned || (screening.isHeldBack() && !asks))));
         List<String> fields = screening.findings().stream()
                 .filter(finding -> !finding.value().isEmpty())

@@ -142,7 +142,18 @@ public final class WebRequest {
     }
 
     public static Map<String, Object> describe(Problem problem) {
-        return Json.object("what", problem.what(), "hint", Text.hintForPage(problem));
+        return Json.object("what", problem.what(), "hint", Text.hintForPage(problem), "about", about(problem));
+    }
+
+    /** What in a message must change for it to stop being true. A page then takes it away. */
+    private static String about(Problem problem) {
+        return switch (problem.key()) {
+            case "empty" -> "text files";
+            case "too_long", "text_not_kept", "text_differs", "phrase_in_message" -> "text";
+            case "held_back", "not_agreed", "file_lost", "too_many_files", "long_file_name", "changed", "unreadable" ->
+                "files";
+            default -> "";
+        };
     }
 
     private boolean isDownload() {

@@ -116,7 +116,24 @@ export async function post(path, query, body, { isBack, ...options } = {}) {
   return response;
 }
 
-// Replaces the parts of this page that match a selector with those of another copy, and keeps the focus and the ticks.
+// Gives a fresh part what only this page knows: its ticks, what has been typed, and which letters were new when it was opened.
+function carryOver(old, part) {
+  const twinOf = ({ id }) => part.ownerDocument.getElementById(id);
+  const ticked = new Set([...old.querySelectorAll(":checked")].map((box) => box.value));
+  for (const box of part.querySelectorAll("[type=checkbox]")) box.checked = ticked.has(box.value);
+  for (const field of old.querySelectorAll("input[id]:not([type])")) {
+    const twin = twinOf(field);
+    if (field.value === field.defaultValue || twin?.defaultValue !== field.defaultValue) continue;
+    twin.value = field.value;
+    twin.closest("details")?.setAttribute("open", "");
+  }
+  for (const mark of old.querySelectorAll("[data-lasting]")) {
+    const twin = twinOf(mark.parentElement);
+    if (twin && !twin.querySelector("[data-lasting]")) twin.append(" ", mark.cloneNode(true));
+  }
+}
+
+// Replaces the parts of this page that match a selector with those of another copy, and keeps the focus.
 // Returns false if the copy is another page, which lacks those parts.
 export async function update(response, selector = "[data-live]") {
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
@@ -125,20 +142,20 @@ export async function update(response, selector = "[data-live]") {
   const isSamePage = parts.some(({ id }) => fresh.getElementById(id));
   for (const old of parts) {
     const part = fresh.getElementById(old.id);
-    if (!part || part.outerHTML === old.outerHTML) continue;
-    const ticked = new Set([...old.querySelectorAll(":checked")].map((box) => box.value));
-    for (const box of part.querySelectorAll("[type=checkbox]")) box.checked = ticked.has(box.value);
-    old.replaceWith(part);
+    if (!part) continue;
+    carryOver(old, part);
+    if (part.outerHTML !== old.outerHTML) old.replaceWith(part);
   }
   if (focused) byId(focused)?.focus({ preventScroll: true });
   return isSamePage;
 }
 
-export function showProblem({ what, hint }, { focus = true } = {}) {
+export function showProblem({ what, hint, about = "" }, { focus = true } = {}) {
   const box = byId("problem");
   if (!box) return;
   box.querySelector("strong").textContent = what;
   box.lastElementChild.textContent = hint;
+  box.dataset.about = about;
   box.hidden = false;
   if (focus) box.focus();
 }

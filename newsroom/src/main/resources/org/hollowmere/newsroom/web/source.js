@@ -1,6 +1,6 @@
-// A source's pages that show what the program is doing: the wait before the call, and a conversation. See SourcePages.java.
+// A source's first page, the wait before the call, and a conversation. See SourcePages.java.
 
-import { byId, hooks, showProblem, startOver } from "./page.js";
+import { byId, hooks, isAlive, post, showProblem, startOver } from "./page.js";
 
 let called = false;
 let lostFile = "";
@@ -21,6 +21,19 @@ function onConversation(state) {
   }
   lostFile = state.lostFile;
 }
+
+// A page that is loaded again must not come without the bridges. One at a time, so that the last change stands.
+let keeping = Promise.resolve();
+byId("bridges")?.addEventListener("input", ({ target }) => {
+  keeping = keeping.then(async () => {
+    const shown = byId("bridges-shown");
+    const bridges = target.value;
+    if (bridges === shown.value || !(await isAlive())) return;
+    await post("bridges", {}, new URLSearchParams({ bridges, "bridges-shown": shown.value }));
+    shown.value = bridges;
+  }).catch(() => {});
+});
+hooks.beforeSubmit.push(() => keeping);
 
 hooks.onState.push((state) => {
   const activity = byId("activity");

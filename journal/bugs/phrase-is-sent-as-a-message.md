@@ -1,0 +1,10 @@
+# A source could send their phrase as a message, unwarned
+
+    Status: fixed
+    Test: PhrasesTest, PagesIT
+
+**Fix.** The page and `tip send` refuse a text with any valid phrase in it, since a returning source may have begun a new conversation by mistake. They also refuse seven of the source's own nine words close together.
+
+**Cost.** Of other runs of nine words from the list, one in 512 has a right checksum, so up to 3% of wallets' seeds must go in a file. Letting runs of twelve pass lost: “my phrase: … any news” is one.
+
+**What remains.** Files are not searched.
