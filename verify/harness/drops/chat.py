@@ -47,7 +47,8 @@ class Chatter:
         while not (await ask(self.router, "status")).ok:
             await sleep(0.3)
         wakes, run, since, printed = wake and self.sleeps, next(ids), now(), list[str]()
-        words = "chat", "--data", self.router.dir, "--hosts", self.token_file, "--keep-names", *["--now"] * wakes
+        options = "--plain", "--keep-names", *["--now"] * wakes
+        words = "chat", "--data", self.router.dir, "--hosts", self.token_file, *options
         if wakes:
             note("woken", router=self.router.n)
         chat = await asyncio.create_subprocess_exec(

@@ -4,18 +4,21 @@ import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.text.Normalizer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.sql.Database;
 
 /** People and groups, by names that only their owner gives. Nobody can choose the name under which they are shown. */
-record AddressBook(Database database) {
+record AddressBook(Database database, Columns columns) {
     private static final String STRANGER = "stranger-";
     private static final Pattern NAME = Pattern.compile("#?[\\p{L}\\p{Nd}][\\p{L}\\p{M}\\p{Nd}._-]{0,31}");
-    private static final String SELECT = "SELECT id, key, coalesce(name, iif(instr(key, '/'), '#', '') || '" + STRANGER
-            + "' || id) AS shown, card, blocked FROM contact ";
+    private static final String SELECT = "SELECT id, key, name, card, blocked FROM contact ";
+    private static final Pattern UNNAMED = Pattern.compile("#?" + STRANGER + "(\\d{1,18})");
 
     private static final String UNSOLICITED = "name IS NULL AND NOT solicited";
 
@@ -47,33 +50,43 @@ record AddressBook(Database database) {
     }
 
     Optional<Card> ownCard() throws IOException {
-        return database.first("SELECT card, address FROM owner", row -> new Card(row.getString(1), row.getString(2)));
+        return database.first(
+                "SELECT card, address FROM owner", row -> new Card(columns.readText(row, 1), columns.readText(row, 2)));
     }
 
     void setOwnCard(Card card) throws IOException {
-        database.update("REPLACE INTO owner (rowid, card, address) VALUES (1, ?, ?)", card.drop(), card.address());
+        database.update(
+                "REPLACE INTO owner (rowid, card, address) VALUES (1, ?, ?)",
+                columns.name(card.drop()),
+                columns.name(card.address()));
     }
 
     List<Contact> all() throws IOException {
-        return database.query(SELECT + "ORDER BY shown", AddressBook::read);
+        return byName(database.query(SELECT, this::read));
     }
 
     Contact get(long id) throws IOException {
-        return database.first(SELECT + "WHERE id = ?", AddressBook::read, id)
+        return database.first(SELECT + "WHERE id = ?", this::read, id)
                 .orElseThrow(() -> new Database.Damaged("a contact is missing"));
     }
 
     Optional<Contact> named(String name) throws IOException {
-        return database.first(SELECT + "WHERE shown = ?", AddressBook::read, normalise(name));
+        String wanted = normalise(name);
+        Matcher unnamed = UNNAMED.matcher(wanted);
+        if (!unnamed.matches()) return database.first(SELECT + "WHERE name = ?", this::read, columns.name(wanted));
+        return database.first(SELECT + "WHERE id = ?", this::read, Long.valueOf(unnamed.group(1)))
+                .filter(contact -> contact.name().equals(wanted));
     }
 
     Optional<Contact> withKey(String key) throws IOException {
-        return database.first(SELECT + "WHERE key = ?", AddressBook::read, key);
+        return database.first(SELECT + "WHERE key = ?", this::read, columns.name(key));
     }
 
     /** Whether the owner has neither named them, nor written to them. */
     boolean isUnsolicited(String address) throws IOException {
-        return database.number("SELECT count(*) FROM contact WHERE key = ? AND NOT (" + UNSOLICITED + ")", address)
+        return database.number(
+                        "SELECT count(*) FROM contact WHERE key = ? AND NOT (" + UNSOLICITED + ")",
+                        columns.name(address))
                 == 0;
     }
 
@@ -90,7 +103,7 @@ record AddressBook(Database database) {
 
     /** Adds it without a name, unless it is known. */
     Contact meet(String key) throws IOException {
-        if (withKey(key).isEmpty()) database.update("INSERT INTO contact (key) VALUES (?)", key);
+        if (withKey(key).isEmpty()) database.update("INSERT INTO contact (key) VALUES (?)", columns.name(key));
         return withKey(key).orElseThrow();
     }
 
@@ -101,18 +114,18 @@ record AddressBook(Database database) {
     /** Under the wanted name, or with a number after it if that is taken. */
     Contact addGroup(String key, String wanted) throws IOException {
         String name = wanted;
-        for (int number = 2; database.number("SELECT 1 FROM contact WHERE name = ?", name) == 1; number++)
+        for (int number = 2; database.number("SELECT 1 FROM contact WHERE name = ?", columns.name(name)) == 1; number++)
             name = wanted + "-" + number;
         return rename(meet(key), name);
     }
 
     Contact rename(Contact contact, String name) throws IOException {
-        database.update("UPDATE contact SET name = ? WHERE id = ?", name, contact.id());
+        database.update("UPDATE contact SET name = ? WHERE id = ?", columns.name(name), contact.id());
         return get(contact.id());
     }
 
     void setCard(Contact person, Card card) throws IOException {
-        database.update("UPDATE contact SET card = ? WHERE id = ?", card.drop(), person.id());
+        database.update("UPDATE contact SET card = ? WHERE id = ?", columns.name(card.drop()), person.id());
     }
 
     void setBlocked(Contact contact, boolean blocked) throws IOException {
@@ -125,10 +138,8 @@ record AddressBook(Database database) {
 
     /** See {@link Groups#members}. */
     List<Contact> listedIn(Contact group) throws IOException {
-        return database.query(
-                SELECT + "WHERE id IN (SELECT person FROM member WHERE of_group = ?) ORDER BY shown",
-                AddressBook::read,
-                group.id());
+        return byName(database.query(
+                SELECT + "WHERE id IN (SELECT person FROM member WHERE of_group = ?)", this::read, group.id()));
     }
 
     /** Someone who is blocked, is in a group, or has written to one, stays as a stranger. */
@@ -141,13 +152,20 @@ record AddressBook(Database database) {
                 contact.id());
     }
 
-    private static Contact read(ResultSet row) throws SQLException {
-        String drop = row.getString(4);
+    private static List<Contact> byName(List<Contact> contacts) {
+        return contacts.stream().sorted(Comparator.comparing(Contact::name)).toList();
+    }
+
+    private Contact read(ResultSet row) throws SQLException, Malformed {
+        long id = row.getLong(1);
+        String key = columns.readText(row, 2);
+        String name = columns.readTextOrNull(row, 3);
+        String drop = columns.readTextOrNull(row, 4);
         return new Contact(
-                row.getLong(1),
-                row.getString(2),
-                row.getString(3),
-                drop == null ? null : new Card(drop, row.getString(2)),
+                id,
+                key,
+                name != null ? name : (key.contains("/") ? "#" : "") + STRANGER + id,
+                drop == null ? null : new Card(drop, key),
                 row.getBoolean(5));
     }
 }

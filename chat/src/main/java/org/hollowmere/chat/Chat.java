@@ -20,7 +20,7 @@ public final class Chat {
     private static final int PAGE = 100;
 
     /** The mailbox {@code name} on the router in {@code data}. Only its first opening needs a token. */
-    public record Account(Path data, String name, @Nullable String token) {
+    public record Account(Path data, String name, @Nullable String token, ChatLock lock) {
         Path file() throws Problem {
             return data.resolve("chat").resolve(DataDirectory.checkName(name) + ".db");
         }
@@ -72,7 +72,7 @@ public final class Chat {
     /** Returns when the user quits, or when a script's messages are all stored. */
     public static void run(Account account, Errand errand, Screen screen, FilePreparer files) throws Problem {
         Path path = account.file();
-        try (ChatFile file = ChatFile.open(path, InstantSource.system())) {
+        try (ChatFile file = ChatFile.open(path, InstantSource.system(), account.lock)) {
             new Chat(file, account, errand, screen, files).run();
         } catch (IOException e) {
             throw Problem.cannot("use " + path, e, "Mail that has not been saved there is still in your mailbox.");
@@ -81,7 +81,7 @@ public final class Chat {
 
     /** Puts someone in the address book of a chat that is not running. */
     public static void introduce(Account account, String name, String drop) throws IOException, Problem {
-        try (ChatFile file = ChatFile.open(account.file(), InstantSource.system())) {
+        try (ChatFile file = ChatFile.open(account.file(), InstantSource.system(), account.lock)) {
             file.book.add(name, Card.parse(drop));
         } catch (Malformed e) {
             throw new IllegalArgumentException(e);

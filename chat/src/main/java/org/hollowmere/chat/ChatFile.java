@@ -3,16 +3,23 @@ package org.hollowmere.chat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.sql.VaultKey;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 
-/** One person's address book, history and outbox, in an SQLite file that one program has open at a time. */
+/** One person's address book, history and outbox, in an SQLite file that one program has open at a time. {@link Columns} encrypts it. */
 final class ChatFile implements Closeable {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final List<String> VERSION_1 = List.of(
             "CREATE TABLE owner (card TEXT NOT NULL, address TEXT NOT NULL)",
             "CREATE TABLE contact (id INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, name TEXT UNIQUE,"
@@ -60,6 +67,10 @@ final class ChatFile implements Closeable {
             "ALTER TABLE delivery ADD COLUMN previous INTEGER NOT NULL DEFAULT 0",
             "ALTER TABLE seen ADD COLUMN previous INTEGER NOT NULL DEFAULT 0");
 
+    /** A file has a row in one of these once its owner has been asked. */
+    private static final List<String> TO_VERSION_4 =
+            List.of(VaultKey.TABLE, "CREATE TABLE plain_by_choice (yes INTEGER)");
+
     final Database database;
     final AddressBook book;
     final History history;
@@ -69,43 +80,90 @@ final class ChatFile implements Closeable {
     final Groups groups;
     private final Closeable lock;
 
-    private ChatFile(Database database, Closeable lock, InstantSource clock) {
+    private ChatFile(Database database, Columns columns, Closeable lock, InstantSource clock) {
         this.database = database;
         this.lock = lock;
-        book = new AddressBook(database);
+        book = new AddressBook(database, columns);
         tombstones = new Tombstones(database, clock);
-        groups = new Groups(database, book, tombstones);
-        history = new History(database, clock, tombstones);
-        receipts = new Receipts(database);
-        outbox = new Outbox(database, clock, tombstones);
+        groups = new Groups(database, columns, book, tombstones);
+        history = new History(database, columns, clock, tombstones);
+        receipts = new Receipts(database, columns);
+        outbox = new Outbox(database, columns, clock, tombstones);
     }
 
-    static ChatFile open(Path file, InstantSource clock) throws IOException {
+    /** Nothing is made or changed until {@code passphrases} has answered. */
+    static ChatFile open(Path file, InstantSource clock, ChatLock passphrases) throws IOException, Problem {
         PrivateFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
         Closeable lock = LockFile.tryLock(file.resolveSibling(file.getFileName() + ".lock"))
                 .orElseThrow(() -> new IOException("another chat has it open"));
         Closeable opened = lock;
         try {
-            int version = Database.versionAmong(file, VERSION, 1, 2);
-            var chat = new ChatFile(Database.open(file, version, changesSince(0)), lock, clock);
+            int version = Database.versionAmong(file, VERSION, 1, 2, 3);
+            Columns columns = unlock(file, version, passphrases);
+            var chat = new ChatFile(Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
             opened = chat;
-            if (version < VERSION) chat.upgrade(version);
             chat.tombstones.expire();
             return chat;
-        } catch (IOException e) {
+        } catch (IOException | Problem e) {
             opened.close();
             throw e;
         }
     }
 
+    /** Leaves the file of this version, and encrypted if that is wanted. */
+    private static Columns unlock(Path file, int version, ChatLock passphrases) throws IOException, Problem {
+        Optional<VaultKey.Wrapped> wrapped = peek(file, version, "SELECT salt, wrapped FROM master", ChatFile::readKey);
+        if (wrapped.isPresent()) {
+            try {
+                return new Columns(wrapped.get().unwrap(passphrases.passphrase()));
+            } catch (Malformed _) {
+                throw Text.problem("wrong_passphrase");
+            }
+        }
+        boolean isDecided =
+                peek(file, version, "SELECT 1 FROM plain_by_choice", _ -> true).isPresent();
+        Optional<String> passphrase = passphrases.newPassphrase(isDecided);
+        try (Database plain = Database.open(file, version, changesSince(0))) {
+            if (version < VERSION) upgrade(plain, version);
+            if (passphrase.isPresent()) return encrypt(file, plain, passphrase.get());
+            if (!isDecided) plain.update("INSERT INTO plain_by_choice VALUES (1)");
+            return new Columns(null);
+        }
+    }
+
+    private static <T> Optional<T> peek(Path file, int version, String sql, Database.Row<T> reader) throws IOException {
+        return version == VERSION ? Database.peek(file, VERSION, sql, reader) : Optional.empty();
+    }
+
+    private static VaultKey.Wrapped readKey(ResultSet row) throws SQLException, Malformed {
+        var wrapped = new VaultKey.Wrapped(row.getBytes(1), row.getBytes(2));
+        if (!wrapped.isWellFormed()) throw new Malformed("its key is damaged");
+        return wrapped;
+    }
+
+    /** The file is replaced at once, and then the old one's blocks are overwritten. */
+    private static Columns encrypt(Path file, Database plain, String passphrase) throws IOException {
+        VaultKey key = VaultKey.generate();
+        VaultKey.Wrapped wrapped = key.wrap(passphrase);
+        var columns = new Columns(key);
+        Database.replace(file, VERSION, changesSince(0), fresh -> {
+            try (plain) {
+                new Encryption(plain, fresh, columns).copyAll();
+            }
+            fresh.update("DELETE FROM plain_by_choice");
+            fresh.update("INSERT INTO master VALUES (?, ?)", wrapped.salt(), wrapped.wrapped());
+        });
+        return columns;
+    }
+
     private static List<String> changesSince(int version) {
-        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3)
+        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4)
                 .skip(version)
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private void upgrade(int version) throws IOException {
+    private static void upgrade(Database database, int version) throws IOException {
         database.transaction(() -> {
             for (String command : changesSince(version)) database.update(command);
             database.update("PRAGMA user_version = " + VERSION);

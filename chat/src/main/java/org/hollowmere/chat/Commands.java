@@ -3,7 +3,6 @@ package org.hollowmere.chat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
@@ -128,13 +127,13 @@ final class Commands {
                         (rest.isEmpty() ? file.book.ownCard().orElseThrow() : Composer.cardOf(contact(rest))).drop());
             case "/add" -> add(arguments.first, arguments.rest);
             case "/to" -> choose(rest);
-            case "/file" -> attach(chosen(), path(rest));
+            case "/file" -> attach(chosen(), TypedPath.parse(rest));
             case "/history" -> {
                 for (History.Message message :
                         file.history.last(chosen(), rest.isEmpty() ? USUAL_HISTORY : number(rest)))
                     screen.show(screen.layOut(transcript.describe(message)));
             }
-            case "/save" -> save(message(arguments.first), path(arguments.rest));
+            case "/save" -> save(message(arguments.first), TypedPath.parse(arguments.rest));
             case "/delete" -> delete(message(rest));
             case "/contacts" -> {
                 for (Contact contact : file.book.all()) screen.show(transcript.describe(contact));
@@ -314,28 +313,13 @@ final class Commands {
         try {
             if (cardOrFile.matches("(?is)|.*(drop:.*|\\.hollow)"))
                 return Card.parse(cardOrFile.replace(Screen.MARGIN.strip(), "")); // It may be copied from a message.
-            try (var in = Files.newInputStream(path(cardOrFile))) {
+            try (var in = Files.newInputStream(TypedPath.parse(cardOrFile))) {
                 return Card.parse(new String(in.readNBytes(LONGEST_CARD_FILE), StandardCharsets.ISO_8859_1));
             }
         } catch (IOException e) {
             throw Problem.cannot("read that card", e, hint);
         } catch (Malformed e) {
             throw new Problem("That is not a card: " + e.getMessage() + ".", hint);
-        }
-    }
-
-    /** No shell has read it. A terminal puts quotes around a file that is dragged onto it. */
-    private static Path path(String typed) throws Problem {
-        String text = typed.replaceFirst("^(['\"])(.*)\\1$", "$2");
-        try {
-            return (text.equals("~") || text.startsWith("~/")
-                            ? Path.of(
-                                    System.getenv().getOrDefault("HOME", System.getProperty("user.home")),
-                                    text.substring(1))
-                            : Path.of(text))
-                    .toAbsolutePath();
-        } catch (InvalidPathException _) {
-            throw new Problem("No file can have that name.", "Check how it is spelt.");
         }
     }
 

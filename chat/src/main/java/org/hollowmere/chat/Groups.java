@@ -12,7 +12,7 @@ import org.hollowmere.store.sql.Database;
  * Who is in each group: those on its founder's newest list whose invitations have not ended. That is an observed-remove set,
  * so the order in which lists and leavings come does not matter.
  */
-record Groups(Database database, AddressBook book, Tombstones tombstones) {
+record Groups(Database database, Columns columns, AddressBook book, Tombstones tombstones) {
     /** Of one person, about groups in which we do not know them to be. They fit in what a contact counts for. */
     private static final int MAX_EARLY_TOMBSTONES = 32;
 
@@ -64,7 +64,7 @@ record Groups(Database database, AddressBook book, Tombstones tombstones) {
         String self = self().address();
         database.update(
                 "UPDATE contact SET lineage = ?, invitation = ? WHERE id = ?",
-                new MemberList(list.lineage(), List.of()).toBytes(),
+                columns.data(new MemberList(list.lineage(), List.of()).toBytes()),
                 list.find(self).map(Member::invitation).orElse(null),
                 group.id());
         clear(group);
@@ -148,7 +148,7 @@ record Groups(Database database, AddressBook book, Tombstones tombstones) {
     private List<Long> lineage(Contact group) throws IOException {
         return database.first(
                         "SELECT lineage FROM contact WHERE id = ? AND lineage IS NOT NULL",
-                        row -> MemberList.parse(row.getBytes(1)).lineage(),
+                        row -> MemberList.parse(columns.readData(row, 1)).lineage(),
                         group.id())
                 .orElse(List.of(MemberList.NO_ID));
     }

@@ -7,10 +7,11 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.sql.Database;
 
 /** The messages that were written or received here, with their files. */
-record History(Database database, InstantSource clock, Tombstones tombstones) {
+record History(Database database, Columns columns, InstantSource clock, Tombstones tombstones) {
     /** The sender of our own messages. */
     static final long SELF = 0;
 
@@ -43,25 +44,25 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
             long number) {}
 
     Optional<Message> get(long id) throws IOException {
-        return database.first(SELECT + "WHERE id = ?", History::read, id);
+        return database.first(SELECT + "WHERE id = ?", this::read, id);
     }
 
     Optional<Message> find(long sender, String post) throws IOException {
-        return database.first(SELECT + "WHERE sender = ? AND post = ?", History::read, sender, post);
+        return database.first(SELECT + "WHERE sender = ? AND post = ?", this::read, sender, columns.name(post));
     }
 
     /** The oldest first. */
     List<Message> last(Contact contact, long count) throws IOException {
         return database.query(
                         SELECT + "WHERE contact = ? ORDER BY " + PLACE + " DESC, number DESC LIMIT ?",
-                        History::read,
+                        this::read,
                         contact.id(),
                         count)
                 .reversed();
     }
 
     List<Message> unread(int limit) throws IOException {
-        return database.query(SELECT + "WHERE unread ORDER BY " + PLACE + ", number LIMIT ?", History::read, limit);
+        return database.query(SELECT + "WHERE unread ORDER BY " + PLACE + ", number LIMIT ?", this::read, limit);
     }
 
     void markRead(Message message) throws IOException {
@@ -73,7 +74,7 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
         return database.query(
                 SELECT
                         + "WHERE contact = ? AND kind IN (?, ?) AND id IN (SELECT message FROM delivery WHERE state = 'WAITING')",
-                History::read,
+                this::read,
                 group.id(),
                 Post.Kind.MEMBERS.ordinal(),
                 Post.Kind.LEAVE.ordinal());
@@ -87,16 +88,17 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
                             + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
                     contact.id(),
                     sender,
-                    post.id(),
+                    columns.name(post.id()),
                     post.kind().ordinal(),
-                    post.group(),
-                    post.text(),
+                    columns.name(post.group()),
+                    columns.text(post.text()),
                     post.parts(),
                     clock.millis(),
                     post.number());
         }
         Message message = find(sender, post.id()).orElseThrow();
-        database.update("INSERT OR IGNORE INTO part VALUES (?, ?, ?)", message.id, post.part(), post.data());
+        database.update(
+                "INSERT OR IGNORE INTO part VALUES (?, ?, ?)", message.id, post.part(), columns.data(post.data()));
         if (partsOf(message) == message.parts)
             database.update("UPDATE message SET whole = 1, unread = ? WHERE id = ?", sender != SELF, message.id);
         else if (post.part() + 1 == message.parts) // Earlier parts have expired, and nothing else would say so.
@@ -125,7 +127,9 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
 
     void markGapBefore(Contact sender, Post post) throws IOException {
         database.update(
-                "UPDATE message SET follows_gap = 1, unread = 1 WHERE sender = ? AND post = ?", sender.id(), post.id());
+                "UPDATE message SET follows_gap = 1, unread = 1 WHERE sender = ? AND post = ?",
+                sender.id(),
+                columns.name(post.id()));
     }
 
     long partsOf(Message message) throws IOException {
@@ -133,13 +137,14 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
     }
 
     long sizeOf(Message message) throws IOException {
-        return database.number("SELECT sum(length(data)) FROM part WHERE message = ?", message.id);
+        return database.number(
+                "SELECT sum(length(data) - ?) FROM part WHERE message = ?", columns.overhead(), message.id);
     }
 
     byte[] part(Message message, int number) throws IOException {
         return database.first(
                         "SELECT data FROM part WHERE message = ? AND number = ?",
-                        row -> row.getBytes(1),
+                        row -> columns.readData(row, 1),
                         message.id,
                         number)
                 .orElseThrow(() -> new Database.Damaged("a part of a message is missing"));
@@ -151,11 +156,11 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
                 "UPDATE message SET contact = ? WHERE contact = ? AND group_key = ?",
                 group.id(),
                 member.id(),
-                group.key());
+                columns.name(group.key()));
     }
 
     void erase(Message message) throws IOException {
-        for (Outbox.Delivery delivery : new Outbox(database, clock, tombstones).of(message))
+        for (Outbox.Delivery delivery : new Outbox(database, columns, clock, tombstones).of(message))
             tombstones.addNumber(Tombstones.ofDelivery(delivery.person(), message.post), delivery.number());
         eraseWhere("id", message.id);
     }
@@ -168,22 +173,22 @@ record History(Database database, InstantSource clock, Tombstones tombstones) {
         String chosen = "FROM message WHERE " + column + " = ?";
         for (byte[] erased : database.query(
                 "SELECT (SELECT key FROM contact WHERE contact.id = sender), post " + chosen + " AND sender != " + SELF,
-                row -> Tombstones.ofMessage(row.getString(1), row.getString(2)),
+                row -> Tombstones.ofMessage(columns.readText(row, 1), columns.readText(row, 2)),
                 value)) tombstones.add(erased);
         database.update("DELETE FROM part WHERE message IN (SELECT id " + chosen + ")", value);
         database.update("DELETE FROM delivery WHERE message IN (SELECT id " + chosen + ")", value);
         database.update("DELETE " + chosen, value);
     }
 
-    private static Message read(ResultSet row) throws SQLException {
+    private Message read(ResultSet row) throws SQLException, Malformed {
         return new Message(
                 row.getLong(1),
                 row.getLong(2),
                 row.getLong(3),
-                row.getString(4),
+                columns.readText(row, 4),
                 Post.Kind.values()[row.getInt(5)],
-                row.getString(6),
-                row.getString(7),
+                columns.readText(row, 6),
+                columns.readText(row, 7),
                 row.getInt(8),
                 Instant.ofEpochMilli(row.getLong(9)),
                 row.getBoolean(10),

@@ -12,7 +12,7 @@ import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
 
 /** How far each of our messages has come, for each of its recipients. */
-record Outbox(Database database, InstantSource clock, Tombstones tombstones) {
+record Outbox(Database database, Columns columns, InstantSource clock, Tombstones tombstones) {
     private static final String SELECT =
             "SELECT message, person, state, parts_stored, until, number, previous FROM delivery ";
 
@@ -106,7 +106,7 @@ record Outbox(Database database, InstantSource clock, Tombstones tombstones) {
                 Outbox::read,
                 person.id(),
                 History.SELF,
-                seen.last());
+                columns.name(seen.last()));
         String mark = "UPDATE delivery SET state = 'RECEIVED' WHERE state != 'RECEIVED' AND person = ? AND ";
         long number = last.isPresent()
                 ? last.get().number

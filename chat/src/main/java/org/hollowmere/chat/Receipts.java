@@ -9,13 +9,13 @@ import org.hollowmere.store.sql.Database;
  * The latest ranges of each person's messages that have come whole, which our next post tells them, as TCP's selective
  * acknowledgements do. What was discarded, has expired or is unfinished is in none.
  */
-record Receipts(Database database) {
+record Receipts(Database database, Columns columns) {
     private record Range(long row, long first, long last, String post, long previous) {}
 
     List<Post.Seen> owedTo(Contact person) throws IOException {
         return database.query(
                 "SELECT post, last - first + 1 FROM seen WHERE person = ? ORDER BY changed DESC",
-                row -> new Post.Seen(row.getString(1), row.getLong(2)),
+                row -> new Post.Seen(columns.readText(row, 1), row.getLong(2)),
                 person.id());
     }
 
@@ -47,7 +47,7 @@ record Receipts(Database database) {
                 person.id(),
                 before.map(Range::first).orElse(number),
                 after.map(Range::last).orElse(number),
-                after.map(Range::post).orElse(post.id()),
+                columns.name(after.map(Range::post).orElse(post.id())),
                 before.map(Range::previous).orElse(post.previous()));
     }
 
@@ -59,7 +59,8 @@ record Receipts(Database database) {
         return database.first(
                 "SELECT rowid, first, last, post, previous FROM seen WHERE person = ? AND " + condition
                         + " ORDER BY changed DESC",
-                row -> new Range(row.getLong(1), row.getLong(2), row.getLong(3), row.getString(4), row.getLong(5)),
+                row -> new Range(
+                        row.getLong(1), row.getLong(2), row.getLong(3), columns.readText(row, 4), row.getLong(5)),
                 person.id(),
                 number);
     }

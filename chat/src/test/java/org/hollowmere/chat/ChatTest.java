@@ -582,7 +582,7 @@ class ChatTest extends ThreePeople {
     }
 
     private void fillBensQuotaBut(int bytes) throws Exception {
-        try (var file = ChatFile.open(ben.file(), InstantSource.system())) {
+        try (var file = ChatFile.open(ben.file(), InstantSource.system(), ChatLock.PLAIN)) {
             file.database.update(
                     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) INSERT INTO contact (key) SELECT i FROM n",
                     (StrangerQuota.MAX_BYTES - bytes) / AddressBook.ROW_BYTES);

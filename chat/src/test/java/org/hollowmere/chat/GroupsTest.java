@@ -97,7 +97,7 @@ class GroupsTest extends ThreePeople {
         ada.types("/group #desk ben cem");
         ben.awaits(1);
         String before = ben.types("/contacts").lines().findFirst().orElseThrow();
-        try (var file = ChatFile.open(ada.file(), InstantSource.system())) {
+        try (var file = ChatFile.open(ada.file(), InstantSource.system(), ChatLock.PLAIN)) {
             Contact group = file.book.named("#desk").orElseThrow();
             long list = file.groups.current(group).id();
             Leave leave = new Leave(list, list).of(file.book.named("cem").orElseThrow());
@@ -135,7 +135,7 @@ class GroupsTest extends ThreePeople {
 
         ben.types("/leave #stranger-3");
 
-        try (var file = ChatFile.open(ben.file(), InstantSource.system())) {
+        try (var file = ChatFile.open(ben.file(), InstantSource.system(), ChatLock.PLAIN)) {
             assertThat(file.book.isUnsolicited(FakeDrops.addressOf(cem.card()))).isTrue();
         }
     }

@@ -56,7 +56,7 @@ class OldChatTest extends ThreePeople {
 
     @Test
     void itStillOwesTheReceiptsOfWhatItHadRead() throws Exception {
-        try (var file = ChatFile.open(ada.file(), InstantSource.system())) {
+        try (var file = ChatFile.open(ada.file(), InstantSource.system(), ChatLock.PLAIN)) {
             assertThat(file.receipts.owedTo(file.book.named("ben").orElseThrow()))
                     .hasSize(3)
                     .contains(new Post.Seen(file.history.get(3).orElseThrow().post(), 1));
@@ -67,7 +67,7 @@ class OldChatTest extends ThreePeople {
     void whatItHadBegunToSendArrivesWhole() throws Exception {
         byte[] ledger = "0123456789".repeat(30_000).getBytes(StandardCharsets.UTF_8);
         var firstPart = new WireWriter().bytes(new byte[] {-1, 'c', 'h', 'a', 't', 1, 1});
-        try (var file = ChatFile.open(ada.file(), InstantSource.system())) {
+        try (var file = ChatFile.open(ada.file(), InstantSource.system(), ChatLock.PLAIN)) {
             for (String field : List.of(file.history.get(7).orElseThrow().post(), "", "", "ledger.txt"))
                 Encoding.writeText(firstPart, field);
         }

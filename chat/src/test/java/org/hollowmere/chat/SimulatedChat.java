@@ -39,11 +39,11 @@ final class SimulatedChat implements Commands.Actions, Closeable {
     private Sender sender;
     private Inbox inbox;
 
-    SimulatedChat(Path path, Card card, Map<String, List<Letter>> drops) throws IOException {
+    SimulatedChat(Path path, Card card, Map<String, List<Letter>> drops) throws IOException, Problem {
         this.card = card;
         this.drops = drops;
         drops.putIfAbsent(card.drop(), new ArrayList<>());
-        file = ChatFile.open(path, InstantSource.fixed(NOW));
+        file = ChatFile.open(path, InstantSource.fixed(NOW), ChatLock.PLAIN);
         file.book.setOwnCard(card);
         commands = new Commands(file, new Person.FakeScreen(true), LocalFile::of, this);
         sender = new Sender(file, this::accept, (_, task) -> timers.add(task), new Unheard());

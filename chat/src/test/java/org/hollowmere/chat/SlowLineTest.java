@@ -53,7 +53,7 @@ class SlowLineTest {
     void aFileAndTheTextBehindItAreStored(
             int kbit, int people, int bytes, boolean firstIsSilent, int seconds, @TempDir Path folder)
             throws Exception {
-        try (var file = ChatFile.open(folder.resolve("chat.db"), () -> now)) {
+        try (var file = ChatFile.open(folder.resolve("chat.db"), () -> now, ChatLock.PLAIN)) {
             file.book.setOwnCard(FakeDrops.cardOf("ada"));
             for (int i = 0; i < people; i++) file.book.add("p" + i, FakeDrops.cardOf("p" + i));
             var composer = new Composer(file);

@@ -21,7 +21,7 @@ class UnusualHistoriesTest extends ThreePeople {
 
     @Test
     void anOlderMessageThatComesLateBringsBackNoOldCard() throws Exception {
-        try (var file = ChatFile.open(ben.file(), InstantSource.system())) {
+        try (var file = ChatFile.open(ben.file(), InstantSource.system(), ChatLock.PLAIN)) {
             for (long number : new long[] {8, 7}) {
                 var post = new Post("" + number, Post.Kind.TEXT, "", number, List.of(), "Hi", 0, 1, new byte[0]);
                 new Receiver(file)

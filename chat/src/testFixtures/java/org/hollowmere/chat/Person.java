@@ -2,6 +2,7 @@ package org.hollowmere.chat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -10,13 +11,32 @@ import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** Someone who runs the chat now and then, on a router of {@link FakeDrops}. */
-record Person(Path data, String card) {
+record Person(Path data, String card, ChatLock lock) {
+    Person(Path data, String card) {
+        this(data, card, ChatLock.PLAIN);
+    }
+
+    /** The same person, who gives a passphrase. */
+    Person with(String passphrase) {
+        return new Person(data, card, new ChatLock() {
+            @Override
+            public String passphrase() {
+                return passphrase;
+            }
+
+            @Override
+            public Optional<String> newPassphrase(boolean plainByChoice) {
+                return Optional.of(passphrase);
+            }
+        });
+    }
+
     String name() {
         return data.getFileName().toString();
     }
 
     Path file() throws Problem {
-        return new Chat.Account(data, "chat", null).file();
+        return new Chat.Account(data, "chat", null, lock).file();
     }
 
     /** Runs it as a script, and returns all that it showed. */
@@ -38,7 +58,7 @@ record Person(Path data, String card) {
     }
 
     void runs(Chat.Errand errand, Screen screen) throws Problem {
-        Chat.run(new Chat.Account(data, "chat", null), errand, screen, LocalFile::of);
+        Chat.run(new Chat.Account(data, "chat", null, lock), errand, screen, LocalFile::of);
     }
 
     void adds(Person... others) throws Problem {

@@ -1,10 +1,12 @@
 package org.hollowmere.chat;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.LocalRouter;
@@ -16,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real command's input and output. {@code GuidesIT} has it on a real network. */
 class ChatIT {
+    private static final String PASSPHRASE = "six random words would be better";
+
     private final FakeDrops drops = new FakeDrops();
     private final Person ada;
     private final Person ben;
@@ -86,6 +90,46 @@ class ChatIT {
             assertThat(run.finish().out()).isEqualTo(ada.card() + "\n");
         }
         assertThat(ada.awaits(1)).isEqualTo("[1] ben: A secret");
+    }
+
+    @Test
+    void aScriptGivesAPassphraseOrOptsOut() throws Exception {
+        Path file = ada.file();
+        Files.delete(file);
+        assertThat(card("", "").err()).contains("A passphrase is needed", "--plain");
+        assertThat(file).doesNotExist();
+
+        card("", "--plain").succeeded();
+        card("", "").succeeded();
+        assertThat(card("too short", "").err()).contains("too short");
+        assertThat(Files.readString(file, ISO_8859_1)).contains(ada.card());
+
+        card(PASSPHRASE, "").succeeded();
+        assertThat(Files.readString(file, ISO_8859_1)).doesNotContain(ada.card());
+        assertThat(card("", "--plain").err()).contains("its passphrase is needed");
+        assertThat(card(PASSPHRASE + "!", "").err()).contains("not the passphrase");
+        assertThat(card(PASSPHRASE, "").succeeded()).isEqualTo(ada.card() + "\n");
+    }
+
+    @Test
+    void aTerminalAsksForThePassphrase() throws Exception {
+        String chat = "'%s' chat --card --no-plain --data '%s'".formatted(LocalRouter.launcher(), ada.data());
+        try (Run run = Run.piped("script", "-qefc", chat, "/dev/null")) {
+            type(run, (PASSPHRASE + "\r").repeat(2).getBytes(UTF_8));
+            assertThat(run.finish().succeeded()).contains("Choose a passphrase", "The same again", ada.card());
+        }
+        assertThat(ada.with(PASSPHRASE).types("/contacts")).contains("ben");
+        assertThat(Files.readString(ada.file(), ISO_8859_1)).doesNotContain(ben.card());
+    }
+
+    private Run.Result card(String passphrase, String option) throws Exception {
+        String variable =
+                passphrase.isEmpty() ? "-u HOLLOWMERE_PASSPHRASE" : "HOLLOWMERE_PASSPHRASE='" + passphrase + "'";
+        String chat = "env %s '%s' chat --card --data '%s' %s"
+                .formatted(variable, LocalRouter.launcher(), ada.data(), option);
+        try (Run run = Run.program("sh", "-c", chat)) {
+            return run.finish();
+        }
     }
 
     private Run.Result pipe(byte[] script) throws Exception {

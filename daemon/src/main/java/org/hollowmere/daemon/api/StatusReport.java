@@ -41,6 +41,7 @@ final class StatusReport {
         if (awaited != null) report.put("waiting_for", awaited.name().toLowerCase(Locale.ROOT));
         Sleep sleep = loop.router().sleep();
         if (sleep.isEnabled()) report.put("sleep", sleep.isAsleep() ? "asleep" : "awake");
+        report.put("testnet", services.testnet());
         report.put("listed", status.listed());
         report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));
         report.put("floodfill", status.floodfill());

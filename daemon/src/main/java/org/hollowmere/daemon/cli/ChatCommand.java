@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
         name = "chat",
         description = {
             "Write to people and small groups, who need not be online. In it, /help lists the commands.",
+            "Its history is encrypted: give the passphrase when asked, or in " + Prompts.PASSPHRASE + ".",
             "Without a terminal it reads its lines from standard input, and exits with 0 only if all its messages were stored."
         })
 final class ChatCommand implements Callable<Integer> {
@@ -68,14 +69,18 @@ final class ChatCommand implements Callable<Integer> {
     DataOption data = new DataOption();
 
     @Mixin
+    ChatLockOption lock = new ChatLockOption();
+
+    @Mixin
     FileOptions fileOptions = new FileOptions();
 
     @Override
     public Integer call() throws Problem {
         if (card && (to != null || count > 0))
             throw new Problem("--card only prints your own card.", "Run it without a name or --count.");
+        Path root = data.directory().root();
         var account =
-                new Chat.Account(data.directory().root(), name, hosts == null ? null : ListenCommand.token(hosts));
+                new Chat.Account(root, name, hosts == null ? null : ListenCommand.token(hosts), lock.lockAt(root));
         if (!Files.isDirectory(account.data())) {
             throw new Problem(
                     "No router has run in " + account.data() + ".",

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.chat.Chat;
+import org.hollowmere.chat.ChatLock;
 import org.hollowmere.client.Client;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
@@ -29,8 +30,8 @@ record DemoChat(TestnetMailHosts hosts, Path ada, Path ben) {
         String token = Files.readString(hosts.token());
         String adasCard = openDrop(ada, token);
         String bensCard = openDrop(ben, token);
-        Chat.introduce(new Chat.Account(ada, ChatCommand.USUAL_NAME, null), "ben", bensCard);
-        Chat.introduce(new Chat.Account(ben, ChatCommand.USUAL_NAME, null), "ada", adasCard);
+        Chat.introduce(new Chat.Account(ada, ChatCommand.USUAL_NAME, null, ChatLock.PLAIN), "ben", bensCard);
+        Chat.introduce(new Chat.Account(ben, ChatCommand.USUAL_NAME, null, ChatLock.PLAIN), "ada", adasCard);
         return """
                   Chat as Ada and as Ben, together or one after the other
                     %1$s chat --data %2$s ben

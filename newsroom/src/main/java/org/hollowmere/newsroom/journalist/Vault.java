@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.Closeable;
@@ -10,27 +9,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.text.Normalizer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import org.hollowmere.core.crypto.Argon2id;
-import org.hollowmere.core.crypto.Crypto;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.upgrade.OldDesk;
 import org.hollowmere.node.sqlite.RowScanner;
-import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.sql.VaultKey;
+import org.hollowmere.store.sql.VaultKey.Wrapped;
 import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class Vault implements Closeable {
     private static final int VERSION = 2;
     private static final List<String> SCHEMA = List.of(
-            "CREATE TABLE master (salt BLOB NOT NULL, wrapped BLOB NOT NULL)",
+            VaultKey.TABLE,
             "CREATE TABLE records (kind TEXT NOT NULL, tag BLOB NOT NULL, value BLOB NOT NULL, PRIMARY KEY (kind, tag))");
-    private static final Argon2id STRETCH = new Argon2id(3, 256);
-    private static final int NONCE = 32;
     private static final int PAGE = 16;
     private static final String NOTE = "note";
 
@@ -96,12 +88,6 @@ final class Vault implements Closeable {
         void visit(byte[] tag, WireReader record) throws IOException, Malformed;
     }
 
-    private record Master(byte[] salt, byte[] wrapped) {
-        boolean isWellFormed() {
-            return salt.length == Argon2id.SALT && wrapped.length == Crypto.KEY + Crypto.TAG;
-        }
-    }
-
     private record Row(byte[] tag, byte[] value) {}
 
     private record NumberedRow(long number, Row row) {}
@@ -114,30 +100,27 @@ final class Vault implements Closeable {
 
     private final Set<Place> damaged = new HashSet<>();
     private final Database database;
-    private final byte[] key;
-    private final RandomGenerator random = Platform.current().random();
+    private final VaultKey key;
 
-    private Master master;
+    private Wrapped master;
 
-    private Vault(Database database, Master master, byte[] key) {
+    private Vault(Database database, Wrapped master, VaultKey key) {
         this.database = database;
         this.master = master;
         this.key = key;
     }
 
     static Vault create(Path file, String passphrase) throws IOException {
-        var random = Platform.current().random();
-        byte[] salt = Bytes.random(random, Argon2id.SALT);
-        byte[] key = Bytes.random(random, Crypto.KEY);
-        return create(file, new Master(salt, encrypt(stretch(passphrase, salt), key)), key);
+        VaultKey key = VaultKey.generate();
+        return create(file, key.wrap(passphrase), key);
     }
 
     /** Empty if the passphrase is wrong. */
     static Optional<Vault> unlock(Path file, String passphrase) throws IOException {
         Database database = tryOpen(file);
         try {
-            Master master = readMaster(file, database);
-            byte[] key = decrypt(stretch(passphrase, master.salt), master.wrapped);
+            Wrapped master = readMaster(file, database);
+            VaultKey key = master.unwrap(passphrase);
             // Damage can hide records without an error, and writing to a damaged file can erase others.
             boolean isSound = database != null && database.isSound(SCHEMA);
             if (database == null || !isSound) database = salvage(file, database, master, key);
@@ -155,11 +138,10 @@ final class Vault implements Closeable {
     }
 
     synchronized void setPassphrase(String passphrase) throws IOException {
-        byte[] salt = Bytes.random(random, Argon2id.SALT);
-        var changed = new Master(salt, encrypt(stretch(passphrase, salt), key));
+        Wrapped changed = key.wrap(passphrase);
         transaction(() -> {
             database.update("DELETE FROM master"); // Unlike an update, this erases the old row from the journal too.
-            database.update("INSERT INTO master VALUES (?, ?)", changed.salt, changed.wrapped);
+            database.update("INSERT INTO master VALUES (?, ?)", changed.salt(), changed.wrapped());
         });
         master = changed;
     }
@@ -183,15 +165,13 @@ final class Vault implements Closeable {
 
     /** A name for {@code id} that means nothing without the passphrase. */
     byte[] tag(@Nullable Id id) {
-        return Platform.current().crypto().hmac(key, Bytes.ascii("tag "), id == null ? new byte[0] : id.reveal());
+        return key.tag(id == null ? new byte[0] : id.reveal());
     }
 
     /** A kind that has only one record has no id. */
     synchronized void put(Kind kind, @Nullable Id id, Consumer<WireWriter> record) throws IOException {
         byte[] tag = tag(id);
-        byte[] nonce = Bytes.random(random, NONCE);
-        byte[] sealed = encrypt(recordKey(key, kind.name(), tag, nonce), Encoding.bytesOf(record));
-        write(kind, new Row(tag, new WireWriter().bytes(nonce).bytes(sealed).toBytes()));
+        write(kind, new Row(tag, key.seal(kind.name(), tag, Encoding.bytesOf(record))));
     }
 
     synchronized <T> Optional<T> get(Kind kind, @Nullable Id id, Encoding.Reader<T> reader) throws IOException {
@@ -211,11 +191,7 @@ final class Vault implements Closeable {
 
     /** Encrypts what is kept outside the vault, as a record of a kind of its own. */
     synchronized byte[] sealNote(byte[] text) {
-        byte[] nonce = Bytes.random(random, NONCE);
-        return new WireWriter()
-                .bytes(nonce)
-                .bytes(encrypt(recordKey(key, NOTE, tag(null), nonce), text))
-                .toBytes();
+        return key.seal(NOTE, tag(null), text);
     }
 
     Optional<byte[]> openNote(byte[] sealed) {
@@ -316,10 +292,10 @@ final class Vault implements Closeable {
         database.close();
     }
 
-    private static Vault create(Path file, Master master, byte[] key) throws IOException {
+    private static Vault create(Path file, Wrapped master, VaultKey key) throws IOException {
         Files.deleteIfExists(file);
         Database database = Database.open(file, VERSION, SCHEMA);
-        database.update("INSERT INTO master VALUES (?, ?)", master.salt, master.wrapped);
+        database.update("INSERT INTO master VALUES (?, ?)", master.salt(), master.wrapped());
         return new Vault(database, master, key);
     }
 
@@ -335,27 +311,27 @@ final class Vault implements Closeable {
         }
     }
 
-    private static Master readMaster(Path file, @Nullable Database database) throws IOException {
-        var found = new ArrayList<Master>();
+    private static Wrapped readMaster(Path file, @Nullable Database database) throws IOException {
+        var found = new ArrayList<Wrapped>();
         try {
             if (database != null) {
                 found.addAll(database.query(
-                        "SELECT salt, wrapped FROM master", row -> new Master(bytes(row, 1), bytes(row, 2))));
+                        "SELECT salt, wrapped FROM master", row -> new Wrapped(bytes(row, 1), bytes(row, 2))));
             }
         } catch (Database.Damaged _) {
             // Its row may still be in the file.
         }
-        if (found.stream().noneMatch(Master::isWellFormed)) {
-            RowScanner.scan(file, 2, row -> found.add(new Master(row.bytes(0), row.bytes(1))));
+        if (found.stream().noneMatch(Wrapped::isWellFormed)) {
+            RowScanner.scan(file, 2, row -> found.add(new Wrapped(row.bytes(0), row.bytes(1))));
         }
         return found.stream()
-                .filter(Master::isWellFormed)
+                .filter(Wrapped::isWellFormed)
                 .findFirst()
                 .orElseThrow(() -> new IOException("it is damaged or foreign, and has no key"));
     }
 
     /** Closes the damaged database, and opens what is then in its place. */
-    private static Database salvage(Path file, @Nullable Database damaged, Master master, byte[] key)
+    private static Database salvage(Path file, @Nullable Database damaged, Wrapped master, VaultKey key)
             throws IOException {
         var salvage = new VaultSalvage(
                 file,
@@ -371,7 +347,7 @@ final class Vault implements Closeable {
                 if (again != null) salvage.consult(again);
             }
             Database.replace(file, versionOf(file), SCHEMA, fresh -> {
-                fresh.update("INSERT INTO master VALUES (?, ?)", master.salt, master.wrapped);
+                fresh.update("INSERT INTO master VALUES (?, ?)", master.salt(), master.wrapped());
                 salvage.writeTo(fresh);
             });
         } catch (Database.Damaged pastMending) {
@@ -420,38 +396,11 @@ final class Vault implements Closeable {
         return record;
     }
 
-    private static Optional<byte[]> tryDecrypt(byte[] key, String kind, Row row) {
+    private static Optional<byte[]> tryDecrypt(VaultKey key, String kind, Row row) {
         try {
-            var in = new WireReader(row.value);
-            return Optional.of(decrypt(recordKey(key, kind, row.tag, in.bytes(NONCE)), in.rest()));
+            return Optional.of(key.open(kind, row.tag, row.value));
         } catch (Malformed _) {
             return Optional.empty();
         }
-    }
-
-    /** Used once, and only for this place in the vault. */
-    private static byte[] recordKey(byte[] key, String kind, byte[] tag, byte[] nonce) {
-        return Platform.current().crypto().hmac(key, Bytes.ascii("record "), tag, nonce, Bytes.ascii(kind));
-    }
-
-    private static byte[] stretch(String passphrase, byte[] salt) {
-        return Platform.current()
-                .argon2id(
-                        STRETCH,
-                        Normalizer.normalize(passphrase, Normalizer.Form.NFKC).getBytes(UTF_8),
-                        salt);
-    }
-
-    private static byte[] encrypt(byte[] key, byte[] text) {
-        byte[] buffer = Arrays.copyOf(text, text.length + Crypto.TAG);
-        Platform.current().crypto().seal(key, 0, buffer, 0, 0, text.length);
-        return buffer;
-    }
-
-    private static byte[] decrypt(byte[] key, byte[] ciphertext) throws Malformed {
-        byte[] buffer = ciphertext.clone();
-        int length = buffer.length - Crypto.TAG;
-        if (!Platform.current().crypto().open(key, 0, buffer, 0, 0, length)) throw new Malformed("a record is damaged");
-        return Arrays.copyOf(buffer, length);
     }
 }

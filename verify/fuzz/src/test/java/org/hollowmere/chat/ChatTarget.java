@@ -26,7 +26,7 @@ public final class ChatTarget implements Target {
     private static final int SENDERS = 3;
 
     private final Path folder = Files.createTempDirectory("chat-target");
-    private final ChatFile file = ChatFile.open(folder.resolve("chat.db"), InstantSource.system());
+    private final ChatFile file = ChatFile.open(folder.resolve("chat.db"), InstantSource.system(), ChatLock.PLAIN);
     /** The last is our own. */
     private final List<Card> cards = new ArrayList<>();
 
