@@ -15,6 +15,7 @@ import org.hollowmere.lab.transfer.DropsCommand;
 import org.hollowmere.lab.transfer.TransfersCommand;
 import org.hollowmere.lab.transfer.WakesCommand;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -47,6 +48,7 @@ public final class Lab {
     private Lab() {}
 
     public static void main(String[] args) {
+        UserLocale.confine();
         System.exit(commandLine().execute(args));
     }
 

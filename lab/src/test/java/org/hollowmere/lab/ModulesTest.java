@@ -1,19 +1,27 @@
 package org.hollowmere.lab;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.lang.reflect.Type;
+import java.util.Comparator;
+import java.util.Locale;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.text.UserLocale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +55,28 @@ class ModulesTest {
                 .allSatisfy(kind -> assertThat(kind.getGenericInterfaces())
                         .extracting(Type::getTypeName)
                         .contains("java.lang.Comparable<" + kind.getName() + ">"));
+    }
+
+    @Test
+    void everyProgramBeginsByConfiningTheLocale() {
+        assertThat(ALL.stream().flatMap(kind -> kind.getMethods().stream()))
+                .filteredOn(method -> method.getName().equals("main"))
+                .hasSizeGreaterThan(3)
+                .allSatisfy(main -> assertThat(main.getMethodCallsFromSelf().stream()
+                                .min(Comparator.comparingInt(JavaMethodCall::getLineNumber))
+                                .map(call -> call.getTarget().getFullName()))
+                        .as(main.getFullName())
+                        .contains(UserLocale.class.getName() + ".confine()"));
+    }
+
+    @Test
+    void nothingElseReadsOrSetsTheDefaultLocale() {
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(UserLocale.class)
+                .should()
+                .callMethodWhere(target(owner(type(Locale.class))).and(target(nameMatching("[gs]etDefault"))))
+                .check(ALL);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.FormatStyle;
+import java.util.Locale;
 import java.util.Map;
 import java.util.ResourceBundle;
 import java.util.stream.Collectors;
@@ -16,14 +17,14 @@ import java.util.stream.Stream;
 /** Every word that sources and journalists are shown, from the property files beside this class or their translations. */
 public final class Text {
     private static final Map<String, String> TEXTS = Stream.of("text", "cleaning")
-            .map(name -> ResourceBundle.getBundle(Text.class.getPackageName() + "." + name))
+            .map(name -> ResourceBundle.getBundle(Text.class.getPackageName() + "." + name, UserLocale.language()))
             .flatMap(bundle -> bundle.keySet().stream().map(key -> Map.entry(key, bundle.getString(key))))
             .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
     private Text() {}
 
     public static String of(String key, Object... arguments) {
-        return requireNonNull(TEXTS.get(key), key).formatted(arguments);
+        return String.format(Locale.ROOT, requireNonNull(TEXTS.get(key), key), arguments);
     }
 
     /** From the keys {@code problem_KEY} and {@code problem_KEY_hint}. */
@@ -70,11 +71,13 @@ public final class Text {
     }
 
     public static String day(int day) {
-        return LocalDate.ofEpochDay(day).format(DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG));
+        return LocalDate.ofEpochDay(day)
+                .format(DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG).withLocale(UserLocale.dates()));
     }
 
     public static String time(long unixSeconds) {
         return DateTimeFormatter.ofLocalizedDateTime(FormatStyle.MEDIUM, FormatStyle.SHORT)
+                .withLocale(UserLocale.dates())
                 .format(Instant.ofEpochSecond(unixSeconds).atZone(ZoneId.systemDefault()));
     }
 }

@@ -1,6 +1,5 @@
 package org.hollowmere.text;
 
-import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 
@@ -67,7 +66,7 @@ public final class Wrapping {
     private static int mostColumnsOf(int character) {
         if (character < 0x80) return 1;
         return character < FIRST_WIDE_CHARACTER
-                        && !EAST_ASIAN.contains(Locale.getDefault().getLanguage())
+                        && !EAST_ASIAN.contains(UserLocale.language().getLanguage())
                 ? 1
                 : 2;
     }

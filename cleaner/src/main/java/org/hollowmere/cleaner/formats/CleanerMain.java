@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import javax.imageio.ImageIO;
+import org.hollowmere.text.UserLocale;
 
 /**
  * The process that cleans one file. It has none of its parent's secrets, may use far more memory than a source's program,
@@ -22,6 +23,7 @@ public final class CleanerMain {
     private CleanerMain() {}
 
     public static void main(String[] arguments) throws IOException {
+        UserLocale.confine();
         var in = new DataInputStream(System.in);
         var out = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
         System.setOut(System.err);

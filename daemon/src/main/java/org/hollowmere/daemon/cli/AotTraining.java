@@ -24,6 +24,7 @@ import org.hollowmere.node.bridge.BridgeServer;
 import org.hollowmere.node.bridge.BridgeTransport;
 import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 
 /**
  * The training run for the JVM's start-up cache. It does once, on loopback and in one process, what routers and
@@ -37,6 +38,7 @@ public final class AotTraining {
     private AotTraining() {}
 
     public static void main(String[] arguments) {
+        UserLocale.confine();
         try {
             train(Testnet.plan(Path.of(arguments[0]), Testnet.MIN_ROUTERS));
         } catch (IOException | Problem e) {

@@ -11,6 +11,7 @@ import org.hollowmere.daemon.config.Version;
 import org.hollowmere.node.system.OperatingSystem;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -63,6 +64,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        UserLocale.confine();
         // They name a newsroom, files and a message, and the command runs for minutes.
         if (arguments.length > 2
                 && Set.of("tip send", "tip replies", "desk reply").contains(arguments[0] + " " + arguments[1]))

@@ -44,6 +44,27 @@ class LocaleIT {
         desk("LANG=C.UTF-8", PASSPHRASE, "card").succeeded();
     }
 
+    /** Persian and Arabic digits, a dotless i, a decimal comma, and a Buddhist year. */
+    @ParameterizedTest
+    @ValueSource(strings = {"fa-IR", "ar-EG", "tr-TR", "de-DE", "th-TH"})
+    void numbersAreTheSameInEveryLocale(String tag) throws Exception {
+        String locale = "HOLLOWMERE_JAVA_OPTS='-Duser.language=" + tag.replace("-", " -Duser.country=") + "'";
+        run("LANG=C.UTF-8", "newsroom page --dir stick").succeeded();
+        String page = Files.readString(root.resolve("stick/tips.html"));
+
+        run(locale, "newsroom page --dir stick").succeeded();
+        String said = run(locale, "newsroom init Other --dir other").succeeded()
+                + run(locale, "newsroom show --dir other").succeeded()
+                + run(locale, "router --help").succeeded()
+                + desk(locale, "short", "init stick/invitation --name A --bootstrap /dev/null")
+                        .err();
+
+        assertThat(root.resolve("stick/tips.html")).content(UTF_8).isEqualTo(page);
+        assertThat(said + Files.readString(root.resolve("other/invitation.svg")))
+                .contains("at least 16 characters")
+                .doesNotContainPattern("[\\p{Nd}&&[^0-9]]");
+    }
+
     @Test
     void inputThatCannotBeDecodedIsRefused() throws Exception {
         assertThat(run("LANG=C.UTF-8", "newsroom init $'Se\\xf1or' --dir other").err())

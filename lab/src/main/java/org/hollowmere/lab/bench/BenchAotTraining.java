@@ -11,6 +11,7 @@ import org.hollowmere.client.Json;
 import org.hollowmere.client.SocketPath;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 
 /**
  * The training run for the JVM's start-up cache: a router starts, opens a destination, loads its classes and
@@ -21,6 +22,7 @@ public final class BenchAotTraining {
 
     /** Takes the arguments of {@link RouterProcess}. */
     public static void main(String[] args) throws IOException, Problem {
+        UserLocale.confine();
         // The router reads its standard input once it is running, and stops at end of file.
         System.setIn(new InputStream() {
             @Override

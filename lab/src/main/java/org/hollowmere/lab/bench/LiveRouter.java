@@ -10,6 +10,7 @@ import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 import org.jspecify.annotations.Nullable;
 
 /** One router of a {@link LiveNetwork}: the shipped daemon behind its line. It runs until its input ends. */
@@ -18,6 +19,7 @@ public final class LiveRouter {
 
     /** Takes the arguments of {@link RouterProcess}. */
     public static void main(String[] args) throws IOException, Problem {
+        UserLocale.confine();
         Linux.dieWithParent();
         SharedScenarioState sharedState = SharedScenarioState.open(Path.of(args[0]));
         int router = Integer.parseInt(args[1]);

@@ -17,6 +17,7 @@ import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 
 /** One router of a benchmark: the shipped daemon in a {@link BenchHarness}. It runs until its input ends. */
 public final class RouterProcess {
@@ -28,6 +29,7 @@ public final class RouterProcess {
 
     /** Takes the shared state file, the router's number, its directory, and the run's output directory. */
     public static void main(String[] args) throws IOException, Problem {
+        UserLocale.confine();
         Linux.dieWithParent();
         SharedScenarioState sharedState = SharedScenarioState.open(Path.of(args[0]));
         int router = Integer.parseInt(args[1]);

@@ -24,6 +24,7 @@ import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 
 /** A source who sends the payload, or a desk that fetches it, as a process of its own. It prints the seconds that this took. */
 public final class NewsroomVisit {
@@ -40,6 +41,7 @@ public final class NewsroomVisit {
     }
 
     public static void main(String[] args) throws IOException, Problem {
+        UserLocale.confine();
         long began = System.nanoTime();
         LiveNetwork.Visitor visitor = LiveNetwork.Visitor.of(args);
         var newsroom = new TestnetNewsroom(new Testnet(visitor.network(), List.of()));

@@ -15,11 +15,11 @@ final class QrCodes {
         var squares = new StringBuilder();
         for (int y = 0; y < code.size; y++) {
             for (int x = 0; x < code.size; x++) {
-                if (code.getModule(x, y)) squares.append("M%d,%dh1v1h-1z".formatted(x + QUIET_ZONE, y + QUIET_ZONE));
+                if (code.getModule(x, y)) squares.append("M" + (x + QUIET_ZONE) + "," + (y + QUIET_ZONE) + "h1v1h-1z");
             }
         }
         return """
-                <svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %1$d %1$d" shape-rendering="crispEdges">
+                <svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %1$s %1$s" shape-rendering="crispEdges">
                 <rect width="100%%" height="100%%" fill="#fff"/><path d="%2$s"/></svg>
                 """.formatted(code.size + 2 * QUIET_ZONE, squares);
     }
