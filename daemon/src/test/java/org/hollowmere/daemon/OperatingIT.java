@@ -142,7 +142,9 @@ class OperatingIT {
     void thePackagesRunARouterOnTheirOwnJava() throws Exception {
         String script = """
                 set -e; "$1" "$0"; cd "$0"
-                dpkg-deb --extract hollowmere_*.deb deb
+                dpkg-deb --extract hollowmere-relay_*.deb deb
+                dpkg-deb --field hollowmere_*.deb Depends | grep ffmpeg
+                dpkg-deb --contents hollowmere_*.deb | grep pdfbox.jar
                 mkdir tar; tar -xf hollowmere-*.tar.gz --strip-components=1 -C tar""";
         Tools.run("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
         Tools.run("bash", "-c", "dpkg-deb --field \"$0\"/hollowmere_*.deb Version | grep -E '[+][0-9]{14}$'", work);
@@ -150,6 +152,11 @@ class OperatingIT {
         assertLinksOpen(work.resolve("tar"));
         assertLinksOpen(deb.resolve("usr/share/doc/hollowmere"));
         assertLicencesAreListed(work.resolve("tar"));
+        Tools.run("bash", "-c", "! dpkg-deb --field \"$0\"/hollowmere-relay_*.deb Depends | grep ffmpeg", work);
+        assertThat(deb.resolve("usr/lib/hollowmere/lib")).isDirectoryNotContaining("glob:**{pdfbox,fonts,imageio}*");
+        try (Run tip = Run.program(deb.resolve("usr/bin/hollowmere"), "tip")) {
+            assertThat(tip.finish().err()).contains("This package is for servers");
+        }
         // The e-mail is held back, which ends the command once the PDF has been drawn.
         String cleaning = """
                 set -e; cd "$0"; tar/hollowmere newsroom init Courier --dir stick
