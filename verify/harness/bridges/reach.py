@@ -168,7 +168,7 @@ def prober(network: Network) -> str:
     probes = [
         list[str](),
         headers,
-        [*headers, "-b", f"session={'a' * 130}"],
+        [*headers, "-H", f"Sec-WebSocket-Protocol: {'a' * 130}"],
         ["-I"],
         ["-0"],
         ["-d", "x"],

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,9 +107,12 @@ class BridgeIT {
                 site.resolve("cards"),
                 card(site, "https://site.test:" + https) + Files.readString(net.resolve("bridge")));
         Path data = site.resolve("router");
+        int console = FreePorts.next();
         try (Run _ = Run.program("nginx", "-p", site, "-c", "nginx.conf", "-e", "stderr");
-                Run bridge = Run.start("bridge", "--testnet", "--data", site, "--listen", listen)) {
+                Run bridge =
+                        Run.start("bridge", "--testnet", "--data", site, "--listen", listen, "--console", console)) {
             bridge.awaitLine("Listening");
+            assertThat(hollowmere("status", "--data", site).succeeded()).contains("no user has reached a relay");
             String path = block.split(" ", -1)[2];
             try (Run prober = Run.program(
                     "curl",
@@ -117,8 +121,8 @@ class BridgeIT {
                     "127.0.0.2",
                     "-H",
                     "Upgrade: websocket",
-                    "-b",
-                    "session=a",
+                    "-H",
+                    "Sec-WebSocket-Protocol: a",
                     "https://127.0.0.1:" + https + path)) {
                 assertThat(prober.finish().succeeded()).isEqualTo("This site has no such page");
             }
@@ -134,6 +138,12 @@ class BridgeIT {
                 router.awaitLine("Joined the network");
                 assertThat(udpSocketsOf(router)).isEmpty();
                 assertThat(udpSocketsOf(bridge)).hasSize(1);
+                assertThat(hollowmere("bridge", "status", "--data", site).succeeded())
+                        .contains("working", "1 now, of at most", "1 without the card");
+                try (Run monitor = Run.program("curl", "-s", "http://127.0.0.1:" + console + "/metrics")) {
+                    assertThat(monitor.finish().succeeded().lines())
+                            .contains("hollowmere_bridge_in_trouble 0.0", "hollowmere_bridge_sessions 1.0");
+                }
                 try (Client receiver = Client.connect(data);
                         Client sender = Client.connect(net.resolve("5"))) {
                     String address = Client.await(receiver.request("open")).text("address");
@@ -142,12 +152,44 @@ class BridgeIT {
                     bridge.process().destroyForcibly().waitFor();
                     exchange(sender, receiver, address, 2);
                 }
+                assertThat(hollowmere("bridge", "status", "--data", site).exitCode())
+                        .isEqualTo(1);
             }
             assertThat(site.resolve("access.log"))
                     .content()
                     .as("whom the bridge turned away")
                     .contains(path)
                     .doesNotContain("127.0.0.2");
+        }
+    }
+
+    @Test
+    void aBridgeThroughWhichNoRelayAnswersIsInTrouble(@TempDir Path folder) throws Exception {
+        String listen = "127.0.0.1:" + FreePorts.next();
+        Path cards = Files.writeString(folder.resolve("cards"), card(folder, "http://" + listen));
+        String nobody = hollowmere(
+                        "card", "--data", folder.resolve("gone"), "--listen", "127.0.0.1:" + FreePorts.next())
+                .succeeded();
+        Path bootstrap = Files.writeString(folder.resolve("bootstrap"), nobody);
+        try (Run bridge = Run.start("bridge", "--testnet", "--data", folder, "--listen", listen)) {
+            bridge.awaitLine("Listening");
+            try (Run _ = Run.start(
+                    "router",
+                    "--testnet",
+                    "--data",
+                    folder.resolve("user"),
+                    "--bootstrap",
+                    bootstrap,
+                    "--bridge",
+                    cards)) {
+                Run.Result status;
+                long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+                do status = hollowmere("bridge", "status", "--data", folder);
+                while (status.exitCode() == 0 && System.nanoTime() < deadline);
+                assertThat(status.exitCode()).isEqualTo(3);
+                assertThat(hollowmere("status", "--data", folder, "--json").out())
+                        .contains("\"in_trouble\":true", "No relay answers");
+            }
         }
     }
 
@@ -178,7 +220,7 @@ class BridgeIT {
     }
 
     private static String card(Path data, String site) throws Exception {
-        return hollowmere("bridge", "card", "--data", data, site, "--address", "127.0.0.1")
+        return hollowmere("bridge", "card", "--testnet", "--data", data, site, "--address", "127.0.0.1")
                 .succeeded();
     }
 

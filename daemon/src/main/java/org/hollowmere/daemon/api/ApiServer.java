@@ -8,17 +8,12 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.client.Client;
-import org.hollowmere.client.SocketPath;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.LocalMemory;
-import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +36,7 @@ public final class ApiServer implements Closeable {
         longLines = new LongLines(
                 Math.clamp(memory.longLines() / ApiConnection.MAX_LINE, 1, MAX_CONNECTIONS), services.loop());
         waitingSends = new Budget(memory.waitingSends());
-        bindPrivately(services.directory().apiSocket());
+        PrivateSocket.bind(listener, services.directory().apiSocket(), MAX_CONNECTIONS);
         services.loop().register(listener, SelectionKey.OP_ACCEPT, this::accept);
     }
 
@@ -66,19 +61,6 @@ public final class ApiServer implements Closeable {
     public void close() throws IOException {
         listener.close();
         Files.deleteIfExists(services.directory().apiSocket());
-    }
-
-    /** A new socket gets the umask's permissions, so it is bound in a private directory and then moved into place. */
-    private void bindPrivately(Path socket) throws IOException {
-        Path privateDirectory = socket.resolveSibling(".api");
-        Path draft = privateDirectory.resolve("s");
-        Files.deleteIfExists(draft);
-        PrivateFiles.createDirectories(
-                privateDirectory); // The directory is kept, so that a later start works on a full disk.
-        Files.setPosixFilePermissions(privateDirectory, PosixFilePermissions.fromString("rwx------"));
-        SocketPath.use(draft, address -> listener.bind(address, MAX_CONNECTIONS));
-        Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-------"));
-        Files.move(draft, socket, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private void accept(SelectionKey key) {

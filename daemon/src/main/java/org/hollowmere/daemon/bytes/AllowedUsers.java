@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.hollowmere.node.Reactor;
 import org.hollowmere.node.SocketOwners;
 import org.hollowmere.text.BadSettings;
@@ -27,21 +28,26 @@ public final class AllowedUsers {
     private final Set<Integer> users;
 
     private final boolean takesPasswords;
-    private final Reactor reactor;
+    private final LongSupplier clock;
     private long nextWarningAt = Long.MIN_VALUE;
 
-    private AllowedUsers(Set<Integer> users, boolean takesPasswords, Reactor reactor) {
+    private AllowedUsers(Set<Integer> users, boolean takesPasswords, LongSupplier clock) {
         this.takesPasswords = takesPasswords;
         this.users = users;
-        this.reactor = reactor;
+        this.clock = clock;
     }
 
     public static AllowedUsers everyone(Reactor reactor) {
-        return new AllowedUsers(Set.of(), true, reactor);
+        return new AllowedUsers(Set.of(), true, reactor::now);
     }
 
     public static AllowedUsers of(List<String> others, Reactor reactor) throws Problem {
-        if (others.contains(EVERYONE)) return everyone(reactor);
+        return of(others, reactor::now);
+    }
+
+    /** {@code clock} gives milliseconds. */
+    public static AllowedUsers of(List<String> others, LongSupplier clock) throws Problem {
+        if (others.contains(EVERYONE)) return new AllowedUsers(Set.of(), true, clock);
         if (!SocketOwners.areKnown()) {
             throw new BadSettings(
                     "This system does not say which user has made a connection, so --socks, --sam and --console would be open to all of them.",
@@ -55,7 +61,7 @@ public final class AllowedUsers {
                             "--allow-user names '" + name + "', who is not a user of this machine.",
                             "Give a name as `id -un` prints it, or a number.")));
         }
-        return new AllowedUsers(users, others.contains(UNKNOWN), reactor);
+        return new AllowedUsers(users, others.contains(UNKNOWN), clock);
     }
 
     boolean allowClient(InetSocketAddress client, InetSocketAddress server) {
@@ -86,8 +92,8 @@ public final class AllowedUsers {
 
     private boolean allow(OptionalInt owner, String warning) {
         if (include(owner)) return true;
-        if (reactor.now() >= nextWarningAt) {
-            nextWarningAt = reactor.now() + WARN_EVERY_MILLIS;
+        if (clock.getAsLong() >= nextWarningAt) {
+            nextWarningAt = clock.getAsLong() + WARN_EVERY_MILLIS;
             LoggerFactory.getLogger("router").warn("{} See --allow-user.", warning);
         }
         return false;

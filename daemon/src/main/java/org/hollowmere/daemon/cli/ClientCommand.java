@@ -34,7 +34,7 @@ abstract class ClientCommand implements Callable<Integer> {
     }
 
     @Override
-    public final Integer call() throws Problem {
+    public Integer call() throws Problem {
         checkUsage();
         try (Client router = connect()) {
             Thread.startVirtualThread(this::explainAnySleep);

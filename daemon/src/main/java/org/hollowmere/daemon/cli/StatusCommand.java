@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Fields;
 import org.hollowmere.daemon.traffic.DataSize;
+import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 
@@ -21,6 +22,12 @@ final class StatusCommand extends ClientCommand {
     @Override
     int exitStatus() {
         return inTrouble ? HOST_IN_TROUBLE : 0;
+    }
+
+    @Override
+    public Integer call() throws Problem {
+        DataDirectory directory = data.directory();
+        return directory.isOnlyABridges() ? BridgeCommand.showStatus(directory.root(), output) : super.call();
     }
 
     @Override

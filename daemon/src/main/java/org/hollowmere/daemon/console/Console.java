@@ -1,24 +1,15 @@
 package org.hollowmere.daemon.console;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.bytes.AllowedUsers;
-import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.daemon.traffic.TrafficMeter;
@@ -32,37 +23,12 @@ import org.hollowmere.text.Problem;
  * takes by itself, so no request can slow that thread or time it.
  */
 public final class Console implements AutoCloseable {
-    /** Checking the Host header defeats DNS rebinding. Any port is allowed, so that ssh can forward this one. */
-    private static final Pattern OWN_NAME = Pattern.compile("(?i)(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d{1,5})?");
-
-    private static final String TEXT = "text/plain; charset=utf-8";
-    private static final Map<String, String> HEADERS = Map.of(
-            "Content-Security-Policy",
-            "default-src 'none'; style-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
-            "Cross-Origin-Opener-Policy",
-            "same-origin",
-            "Cross-Origin-Resource-Policy",
-            "same-origin",
-            "X-Content-Type-Options",
-            "nosniff",
-            "Referrer-Policy",
-            "no-referrer",
-            "Cache-Control",
-            "no-store");
-    /** The JDK's server takes its bounds only as properties. Past them, a connection is closed. */
-    private static final Map<String, String> BOUNDS = Map.of(
-            "jdk.httpserver.maxConnections", "64",
-            "sun.net.httpserver.maxReqTime", "10",
-            "sun.net.httpserver.maxRspTime", "10",
-            "sun.net.httpserver.maxReqHeaderSize", "65536");
-
     private final RouterLoop loop;
     private final TrafficMeter traffic;
     private final Supplier<Hosted> hosted;
     private final Supplier<Optional<NewsroomStatus>> host;
-    private final AllowedUsers users;
     private final Page page;
-    private final HttpServer server;
+    private final ConsoleServer server;
     private volatile SampleHistory history;
 
     /** Before the loop starts. {@code hosted} is asked on the router's thread. */
@@ -74,23 +40,20 @@ public final class Console implements AutoCloseable {
             Supplier<Hosted> hosted,
             Supplier<Optional<NewsroomStatus>> host)
             throws IOException, Problem {
-        users = AllowedUsers.of(settings.apps().allowedUsers(), loop);
+        AllowedUsers users = AllowedUsers.of(settings.apps().allowedUsers(), loop);
         this.host = host;
         this.loop = loop;
         this.traffic = traffic;
         this.hosted = hosted;
         page = new Page(settings, loop.now());
         history = new SampleHistory(List.of(sample()));
-        BOUNDS.forEach(System::setProperty);
-        server = HttpServer.create(new InetSocketAddress(LocalPorts.LOOPBACK, port), 0, "/", this::serve);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.start();
+        server = new ConsoleServer(port, users, this::answer);
         loop.after(SampleHistory.INTERVAL_MILLIS, this::record);
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        server.close();
     }
 
     private void record() {
@@ -105,58 +68,19 @@ public final class Console implements AutoCloseable {
         return new Sample(loop.now(), status, counters, hosted.get(), traffic.read());
     }
 
-    private void serve(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            HEADERS.forEach(exchange.getResponseHeaders()::set);
-            if (!users.includeClient(exchange.getRemoteAddress(), exchange.getLocalAddress())) {
-                send(
-                        exchange,
-                        403,
-                        TEXT,
-                        "The console serves only the router's user, and those named with --allow-user.\n");
-            } else if (!isSameOrigin(exchange.getRequestHeaders())) {
-                send(exchange, 403, TEXT, "Type this page's address yourself, starting with http://127.0.0.1.\n");
-            } else if (!exchange.getRequestMethod().equals("GET")) {
-                exchange.getResponseHeaders().set("Allow", "GET");
-                exchange.sendResponseHeaders(405, -1);
-            } else {
-                answer(exchange);
-            }
-        }
-    }
-
-    /** Rejects cross-site requests, which browsers mark even for a link or for another port of this host. */
-    private static boolean isSameOrigin(Headers request) {
-        List<String> hosts = request.getOrDefault("Host", List.of());
-        String site = Objects.requireNonNullElse(request.getFirst("Sec-Fetch-Site"), "none");
-        return hosts.size() == 1
-                && OWN_NAME.matcher(hosts.getFirst()).matches()
-                && !request.containsKey("Origin")
-                && (site.equals("none") || site.equals("same-origin"));
-    }
-
     private void answer(HttpExchange exchange) throws IOException {
         long now = Deadline.monotonicClock();
         switch (exchange.getRequestURI().getPath()) {
-            case "/" -> send(exchange, 200, "text/html; charset=utf-8", page.render(history, now));
+            case "/" -> ConsoleServer.send(exchange, 200, "text/html; charset=utf-8", page.render(history, now));
             case "/metrics" ->
-                send(exchange, 200, Metrics.CONTENT_TYPE, Metrics.render(history.latest(), host.get(), now));
+                ConsoleServer.send(
+                        exchange, 200, Metrics.CONTENT_TYPE, Metrics.render(history.latest(), host.get(), now));
             case "/console.css" -> {
                 try (InputStream css = Objects.requireNonNull(Console.class.getResourceAsStream("console.css"))) {
-                    send(exchange, 200, "text/css", css.readAllBytes());
+                    ConsoleServer.send(exchange, 200, "text/css", css.readAllBytes());
                 }
             }
-            default -> send(exchange, 404, TEXT, "There is only / and /metrics.\n");
+            default -> ConsoleServer.sendNotFound(exchange);
         }
-    }
-
-    private static void send(HttpExchange exchange, int status, String type, String body) throws IOException {
-        send(exchange, status, type, body.getBytes(UTF_8));
-    }
-
-    private static void send(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
-        exchange.getResponseHeaders().set("Content-Type", type);
-        exchange.sendResponseHeaders(status, body.length);
-        exchange.getResponseBody().write(body);
     }
 }

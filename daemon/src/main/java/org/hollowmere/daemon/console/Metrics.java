@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
@@ -23,6 +24,7 @@ import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.daemon.traffic.Totals;
 import org.hollowmere.daemon.traffic.Traffic;
 import org.hollowmere.newsroom.host.NewsroomStatus;
+import org.hollowmere.node.bridge.BridgeStatus;
 
 /** A sample in Prometheus's text format. Only the version has a label, so no series can follow one peer or destination. */
 final class Metrics {
@@ -83,6 +85,28 @@ final class Metrics {
         sample.counters()
                 .forEach((name, value) -> metrics.add(
                         counter(name, "Total since the router started: " + name.replace('_', ' ') + ".", value)));
+        return write(metrics);
+    }
+
+    static byte[] render(BridgeStatus bridge) throws IOException {
+        var metrics = new ArrayList<>(List.of(
+                version(),
+                flag("bridge_in_trouble", "Whether this bridge fails or endangers its users.", bridge.inTrouble()),
+                gauge(
+                        "bridge_warnings",
+                        "Number of warnings in `hollowmere bridge status`.",
+                        bridge.warnings().size()),
+                gauge("bridge_sessions", "Users who are connected.", bridge.sessions()),
+                gauge("bridge_max_sessions", "Users who may be connected at once.", bridge.maxSessions())));
+        bridge.counters().forEach((counter, value) -> {
+            String name = counter.name().toLowerCase(Locale.ROOT);
+            metrics.add(counter(
+                    "bridge_" + name, "Total since the bridge started: " + name.replace('_', ' ') + ".", value));
+        });
+        return write(metrics);
+    }
+
+    private static byte[] write(List<MetricSnapshot> metrics) throws IOException {
         var text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics));
         return text.toByteArray();

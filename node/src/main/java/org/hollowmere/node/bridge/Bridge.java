@@ -19,6 +19,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.bridge.BridgeStatus.Counter;
 import org.jspecify.annotations.Nullable;
 
 /** A bridge's sessions, and who may have one. It stores nothing. */
@@ -47,6 +48,7 @@ final class Bridge {
     private final byte[] secret;
     private final FairTokenBucket hellos;
     private final FairTokenBucket packets;
+    private final BridgeMeter meter;
 
     private final SequencedSet<Visit> unconfirmed = new LinkedHashSet<>();
 
@@ -57,6 +59,7 @@ final class Bridge {
     Bridge(Parts parts, byte[] secret, int limitKbit) {
         this.parts = parts;
         this.secret = secret;
+        meter = new BridgeMeter(parts.timers);
         hellos = new FairTokenBucket(parts.timers, HELLOS_PER_SECOND, HELLOS_PER_SECOND);
         double perSecond = limitKbit * 1000.0 / 8 / PacketSink.MAX_PACKET;
         packets = new FairTokenBucket(parts.timers, perSecond, Math.max(perSecond / 2, 64));
@@ -69,7 +72,7 @@ final class Bridge {
      */
     Optional<Function<Connection, Connection.Listener>> admit(byte[] handshake, @Nullable Endpoint client) {
         long asker = client == null ? 0 : originOf(client);
-        if (!hellos.take(asker)) return Optional.empty();
+        if (!hellos.take(asker)) return refused(Counter.REFUSED_HELLO_RATE);
         try {
             NoiseChannel.Answer answer = NoiseChannel.answer(parts.crypto, parts.random, secret, handshake);
             Hello hello = Hello.read(answer.payload());
@@ -77,24 +80,40 @@ final class Bridge {
             if (!sessions.containsKey(hello.sessionName()) && !hasRoomFor(origin)) return Optional.empty();
             return Optional.of(connection -> new Visit(connection, answer, hello, origin));
         } catch (Malformed _) {
-            return Optional.empty();
+            return refused(Counter.REFUSED_STRANGERS);
         }
     }
 
-    long connectedSessions() {
-        return sessions.values().stream().filter(Session::isConnected).count();
+    BridgeMeter meter() {
+        return meter;
+    }
+
+    BridgeStatus status() {
+        return meter.status(connectedSessions(), MAX_SESSIONS);
+    }
+
+    int connectedSessions() {
+        return (int) sessions.values().stream().filter(Session::isConnected).count();
     }
 
     void close() {
         List.copyOf(sessions.values()).forEach(Session::end);
     }
 
-    /** A session that only lingers gives way. */
+    private <T> Optional<T> refused(Counter reason) {
+        meter.count(reason);
+        return Optional.empty();
+    }
+
+    /** A session that only lingers gives way. Each no is counted as a refusal. */
     private boolean hasRoomFor(long origin) {
         long fromThere = sessions.values().stream()
                 .filter(session -> session.isConnected() && session.origin() == origin)
                 .count();
-        return fromThere < SESSIONS_PER_ADDRESS && connectedSessions() < MAX_SESSIONS;
+        if (connectedSessions() >= MAX_SESSIONS) meter.count(Counter.REFUSED_FULL);
+        else if (fromThere >= SESSIONS_PER_ADDRESS) meter.count(Counter.REFUSED_ADDRESS_LIMIT);
+        else return true;
+        return false;
     }
 
     private Session sessionOf(Hello hello, long origin) throws IOException {
@@ -128,7 +147,14 @@ final class Bridge {
         // The same after the bridge's own restart, so that links go on, and peer backups are offered to the right port.
         int port = FIRST_PORT
                 + Bytes.u16(parts.crypto.hmac(secret, Bytes.ascii("hollowmere bridge port"), claim), 0) % PORTS;
-        return new Session(parts, claim, port, packets::take, sessions.values()::remove);
+        try {
+            var session = new Session(parts, meter, claim, port, packets::take, sessions.values()::remove);
+            meter.count(Counter.SESSIONS_OPENED);
+            return session;
+        } catch (IOException e) {
+            meter.count(Counter.REFUSED_NO_PORT);
+            throw e;
+        }
     }
 
     /** Whoever has an IPv6 address may have all of its site. */

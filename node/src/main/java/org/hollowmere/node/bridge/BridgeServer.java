@@ -10,7 +10,9 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.wire.Internet;
@@ -21,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class BridgeServer implements AutoCloseable {
     /** What the bridge may keep, and as many again as are unconfirmed, for requests. Any more are closed at once. */
     private static final int MAX_CONNECTIONS = Session.MAX_LANES * Bridge.MAX_SESSIONS + 2 * Bridge.MAX_UNCONFIRMED;
+
+    private static final int STATUS_SECONDS = 5;
+
+    /** The site's block sends this header, by which the bridge knows that it is up to date. */
+    public static final String BLOCK_HEADER = "X-Hello-In";
 
     private final EventThread thread = new EventThread(() -> {});
     private final Bridge bridge;
@@ -58,6 +65,14 @@ public final class BridgeServer implements AutoCloseable {
     /** With the port that the system chose, if it was bound to port 0. */
     public InetSocketAddress address() {
         return address;
+    }
+
+    /** Nothing if the bridge's thread is stuck, or has ended. */
+    public Optional<BridgeStatus> status() {
+        var status = new CompletableFuture<Optional<BridgeStatus>>();
+        thread.execute(() -> status.complete(Optional.of(bridge.status())));
+        return status.completeOnTimeout(Optional.empty(), STATUS_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     /** Completes when it is closed; exceptionally, if something threw. */

@@ -10,6 +10,7 @@ import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.node.bridge.BridgeStatus.Counter;
 
 /** One client at a bridge: its connections, its UDP port and its quota. */
 final class Session implements Lane.Listener {
@@ -29,6 +30,7 @@ final class Session implements Lane.Listener {
     static final int LINGER_MILLIS = 30_000;
 
     private final Timers timers;
+    private final BridgeMeter meter;
     private final Lanes lanes = new Lanes();
     private final UdpPort port;
     private final RelayFilter filter;
@@ -45,16 +47,24 @@ final class Session implements Lane.Listener {
     private long origin;
 
     /** {@code bridgeQuota} takes one packet from an origin's share of the whole bridge's. */
-    Session(Bridge.Parts parts, byte[] claim, int preferredPort, LongPredicate bridgeQuota, Consumer<Session> onEnded)
+    Session(
+            Bridge.Parts parts,
+            BridgeMeter meter,
+            byte[] claim,
+            int preferredPort,
+            LongPredicate bridgeQuota,
+            Consumer<Session> onEnded)
             throws IOException {
         timers = parts.timers();
+        this.meter = meter;
         this.claim = claim;
         this.bridgeQuota = bridgeQuota;
         this.onEnded = onEnded;
         up = new TokenBucket(timers, PACKETS_PER_SECOND, PACKETS_PER_SECOND / 2.0);
         down = new TokenBucket(timers, PACKETS_PER_SECOND, PACKETS_PER_SECOND / 2.0);
         port = parts.ports().open(preferredPort, this::onPacket);
-        filter = new RelayFilter(timers, parts.crypto(), parts.random(), parts.internet(), port, this::toClient);
+        filter = new RelayFilter(
+                timers, parts.crypto(), parts.random(), parts.internet(), this::toRelay, this::toClient);
         review = timers.after(LINGER_MILLIS, this::review);
     }
 
@@ -107,15 +117,29 @@ final class Session implements Lane.Listener {
 
     @Override
     public void onParcel(Parcel parcel) {
-        if (up.take() && bridgeQuota.test(origin)) filter.fromClient(parcel);
+        if (mayPass(up)) filter.fromClient(parcel);
     }
 
     private void onPacket(Endpoint from, byte[] packet) {
         filter.fromNetwork(from, packet);
     }
 
+    private boolean mayPass(TokenBucket ownQuota) {
+        if (!ownQuota.take()) meter.count(Counter.DROPPED_USER_LIMIT);
+        else if (!bridgeQuota.test(origin)) meter.count(Counter.DROPPED_BRIDGE_LIMIT);
+        else return true;
+        return false;
+    }
+
+    private void toRelay(Endpoint relay, byte[] packet, int length) {
+        meter.count(Counter.PACKETS_TO_RELAYS);
+        port.send(relay, packet, length);
+    }
+
     private void toClient(Parcel parcel) {
-        if (!isConnected() || !down.take() || !bridgeQuota.test(origin)) return;
+        meter.onRelayHeard();
+        if (!isConnected() || !mayPass(down)) return;
+        meter.count(Counter.PACKETS_TO_USERS);
         if (forClient.isEmpty()) timers.defer(this::flush);
         forClient.add(parcel);
     }

@@ -3,9 +3,7 @@ package org.hollowmere.node.bridge;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
@@ -26,9 +24,6 @@ import org.hollowmere.core.wire.Base32;
 
 /** Opens WebSockets to bridges. It never looks up a name, and sets no time limits: the caller does. */
 final class WebSocketDialler implements BridgeClient.Dialler {
-    /** The cookie that carries the hello. */
-    static final String COOKIE = "session";
-
     private static final long NO_TIMEOUT_MILLIS = 3_600_000;
 
     private final EventThread thread;
@@ -75,11 +70,11 @@ final class WebSocketDialler implements BridgeClient.Dialler {
         String scheme = card.hasTls() ? "wss://" : "ws://";
         return WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri(scheme + card.site().getRawAuthority() + BridgeCard.pathOf(card.key(), crypto))
-                .customHeaders(
-                        new DefaultHttpHeaders().add(HttpHeaderNames.COOKIE, COOKIE + "=" + Base32.encode(hello)))
+                .subprotocol(Base32.encode(hello))
                 .maxFramePayloadLength(BridgeRecord.MAX_SIZE)
                 .handshakeTimeoutMillis(NO_TIMEOUT_MILLIS)
                 .sendCloseFrame(null)
+                .handleCloseFrames(false)
                 .build();
     }
 

@@ -8,8 +8,10 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.proxy.ProxyConnectException;
@@ -66,8 +68,12 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
                 channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
             return;
         }
+        if (frame instanceof CloseWebSocketFrame) {
+            closeWith(frame.retainedDuplicate()); // RFC 6455, section 5.5.1.
+            return;
+        }
         if (!(frame instanceof BinaryWebSocketFrame)) {
-            channel.close();
+            closeWith(new CloseWebSocketFrame(WebSocketCloseStatus.INVALID_MESSAGE_TYPE));
             return;
         }
         byte[] message = ByteBufUtil.getBytes(frame.content());
@@ -99,6 +105,12 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
     /** It is reported in a later task, since the listener's own call may have caused it. */
     void onError(Throwable cause) {
         thread.execute(() -> fail(describe(cause)));
+    }
+
+    /** It does not wait for the frame to leave, since the other end may have stopped reading. */
+    private void closeWith(WebSocketFrame last) {
+        channel.writeAndFlush(last);
+        channel.close();
     }
 
     private void fail(String why) {

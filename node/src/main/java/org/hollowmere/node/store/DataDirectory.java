@@ -71,6 +71,11 @@ public record DataDirectory(Path root) {
         return key(root.resolve("bridge.key"), FileFormat.BRIDGE_KEY);
     }
 
+    /** Whether a bridge has used it, and no router is running on it. */
+    public boolean isOnlyABridges() {
+        return Files.exists(root.resolve("bridge.key")) && !Files.exists(apiSocket());
+    }
+
     public boolean hasRouterIdentity() {
         return Files.exists(root.resolve("router.key"));
     }

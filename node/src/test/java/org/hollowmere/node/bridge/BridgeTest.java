@@ -13,6 +13,8 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.node.bridge.BridgeStatus.Counter;
+import org.hollowmere.node.bridge.BridgeStatus.Warning;
 import org.hollowmere.node.bridge.VirtualBridges.Datagram;
 import org.hollowmere.node.bridge.VirtualBridges.Site;
 import org.hollowmere.node.bridge.VirtualBridges.User;
@@ -196,6 +198,9 @@ class BridgeTest {
         assertThat(other.reach(relay)).isLessThan(200);
         network.run(3_000);
         assertThat(network.sent).hasSizeBetween(3_500, 4_700);
+        assertThat(bridge().status().warnings()).contains(Warning.AT_LIMIT);
+        network.run(BridgeMeter.LASTS_MILLIS);
+        assertThat(bridge().status().warnings()).isEmpty();
     }
 
     @Test
@@ -239,6 +244,55 @@ class BridgeTest {
         assertThat(copy.reach(relay)).isLessThan(200);
         assertThat(original.reach(relay)).isLessThan(200);
         assertThat(network.sent.stream().map(Datagram::from).distinct()).hasSize(2);
+    }
+
+    @Test
+    void itsStatusSaysWhileNoRelayAnswers() throws Malformed {
+        site.cutOff = true;
+        User user = connected();
+        assertThat(bridge().status().inTrouble()).isFalse();
+        user.reach(relay);
+        assertThat(bridge().status().warnings()).containsExactly(Warning.NO_RELAY_ANSWERS);
+        assertThat(bridge().status().inTrouble()).isTrue();
+
+        site.cutOff = false;
+        user.reach(relay);
+        assertThat(bridge().status().warnings()).isEmpty();
+        assertThat(bridge().status().counters())
+                .containsEntry(Counter.SESSIONS_OPENED, 1L)
+                .containsEntry(Counter.PACKETS_TO_RELAYS, (long) network.sent.size() + network.unsent)
+                .containsEntry(Counter.PACKETS_TO_USERS, (long) user.received.size());
+    }
+
+    @Test
+    void theUnansweredLastPacketsOfSessionsAreNoTrouble() throws Malformed {
+        User user = connected();
+        user.reach(relay);
+        for (int burst = 0; burst < 3; burst++) {
+            user.client.send(Collections.nCopies(20, new Parcel(relay.endpoint(), null, new byte[] {0x16})));
+            network.run(10_000);
+        }
+
+        assertThat(network.sent).hasSizeGreaterThan(60);
+        assertThat(bridge().status().warnings()).isEmpty();
+    }
+
+    @Test
+    void itsStatusTellsTheReasonsForRefusalsApart() {
+        Endpoint office = network.newEndpoint();
+        for (int i = 0; i <= Bridge.SESSIONS_PER_ADDRESS; i++) connected(office, Bytes.random(network.random, 32));
+        assertThat(bridge().admit(new byte[100], null)).isEmpty();
+        assertThat(bridge().status().inTrouble()).isFalse();
+        assertThat(bridge().status().counters())
+                .containsEntry(Counter.REFUSED_STRANGERS, 1L)
+                .containsEntry(Counter.REFUSED_FULL, 0L);
+        assertThat(bridge().status().counters().get(Counter.REFUSED_ADDRESS_LIMIT))
+                .isPositive();
+
+        while (bridge().status().sessions() < Bridge.MAX_SESSIONS) connected();
+        connected();
+        assertThat(bridge().status().warnings()).containsExactly(Warning.FULL);
+        assertThat(bridge().status().counters().get(Counter.REFUSED_FULL)).isPositive();
     }
 
     private User connected() {

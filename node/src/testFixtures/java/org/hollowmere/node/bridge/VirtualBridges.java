@@ -41,6 +41,9 @@ final class VirtualBridges {
     /** Every UDP packet that a bridge has sent. */
     final List<Datagram> sent = new ArrayList<>();
 
+    /** How many more it would have sent, had it not been cut off. */
+    int unsent;
+
     private final Map<Endpoint, BiConsumer<Endpoint, byte[]>> listeners = new HashMap<>();
     private int hosts;
 
@@ -146,7 +149,10 @@ final class VirtualBridges {
             return new UdpPort() {
                 @Override
                 public void send(Endpoint to, byte[] packet, int length) {
-                    if (cutOff) return;
+                    if (cutOff) {
+                        unsent++;
+                        return;
+                    }
                     sent.add(new Datagram(own, to, Arrays.copyOf(packet, length)));
                     deliver(own, to, sent.getLast().bytes);
                 }

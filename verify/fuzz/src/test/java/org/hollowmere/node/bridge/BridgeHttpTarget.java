@@ -18,7 +18,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
 
-/** What reaches a bridge's port, through Netty's real codecs: requests, headers, cookies and WebSocket frames. No input can seal a record. */
+/** What reaches a bridge's port, through Netty's real codecs: requests, headers and WebSocket frames. No input can seal a record. */
 public final class BridgeHttpTarget implements Target {
     private static final String HEAD = """
             GET %s HTTP/1.1\r
@@ -26,7 +26,7 @@ public final class BridgeHttpTarget implements Target {
             Connection: Upgrade\r
             Sec-WebSocket-Version: 13\r
             Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
-            Cookie: session=""";
+            Sec-WebSocket-Protocol:\s""";
 
     private final byte[] secret = new byte[Crypto.KEY];
     private final EventThread thread = new EventThread(() -> {});
