@@ -1,4 +1,4 @@
-# Strangers who pay can fill their part of a drop, and delay a host's long answers
+# Strangers who pay can fill their part of a drop
 
     Findings: K49
     Status: open
@@ -12,6 +12,12 @@
 **What there is.** The price doubles eight times as the room fills. The refusal is explicit, and correspondents and other drops have their own room, as the first test shows. A price without a ceiling would keep the last place free, but no honest sender could pay for it.
 
 **Responses.** By 2, a caller that will never acknowledge looks honest for a round trip. Such callers cannot keep a short answer from others (`callersThatAcknowledgeNothingDoNotBlockOthersResponses`), or end a member's download. They can hold the 2 MiB for 3 s at a time, and so delay long answers to other strangers (`strangersWhoDownloadAtOnceTakeTurnsAndOnlyOneThatStallsIsEnded`).
-A tenant's own reads need not count as a stranger's, since it has a credential. That was not built: the 6 MiB that a destination may have in flight leave no room for a budget for each, and anyone who knows a box's tag may scan it.
 
-**A second model, reading it at 15300e78, agrees about the drop, but not about responses.** The three steps hold. But a tenant is no stranger, and tenants need no budget each: callers that have shown a token could go first in the line for the same 2 MiB, and take turns by tenant. That is left to try. `aReaderWhoHasAlwaysAcknowledgedDoesNotWaitBehindCallersWhoNeverDo` shows the delay, and is expected to fail.
+**A second model, reading it at 15300e78, agreed about the drop, but not about responses.** A tenant is no stranger, and tenants need no budget each.
+
+**The delay is fixed.** Only its owner can scan a box, so a stream that has scanned a record is a tenant's. Tenants go first in `RoomQueue`, by round robin, and a stranger's stream that holds over 32 KiB is ended at once to make room for them.
+At a mail host no honest stranger has so long a response, and a newsroom's host allows no scans. A hostile tenant delays another by one turn of 3 s, and can be revoked.
+
+`aReaderWhoHasAlwaysAcknowledgedDoesNotWaitBehindCallersWhoNeverDo` had a reader who showed no token, and gave it 4 s. Preferring such a caller cures nothing, since an attacker can acknowledge once too. `aTenantDoesNotWaitBehindStrangersWhoNeverAcknowledge` has the same strangers, and allows no wait.
+
+**What stays** is the filling, by the three steps above. The sender is told `peer_full` and `not_delivered`, so no mail is lost.

@@ -99,6 +99,9 @@ public interface RpcTransport {
             return new AtomicLong();
         }
 
+        /** The caller has shown that it has an account here. Its stream's responses then go before strangers'. */
+        default void onTenant(Object account) {}
+
         /** From now on the request only waits for its turn at the disk, and need keep no other from being checked. At most once. */
         default void onWaitingForDisk() {}
 

@@ -9,17 +9,15 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
@@ -38,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * each member of the group has a budget, and all strangers share one. When a budget is exceeded, the stream that has
  * held most for longest is ended, as in longest-queue drop, and never the newcomer's short answer.
  * A stranger's long response waits for room instead, or readers would end each other's streams in turn and none would finish.
+ * Tenants share that budget, since the memory has no room for one each. But no stranger keeps them waiting for it.
  */
 public final class StreamServer {
     /** More would starve the router's own thread, in a flood of proofs to check. */
@@ -115,6 +114,9 @@ public final class StreamServer {
 
         boolean hasItsTurn;
 
+        @Nullable
+        Object tenant;
+
         Caller(Stream stream, Budget budget) {
             this.stream = stream;
             this.budget = budget;
@@ -130,6 +132,11 @@ public final class StreamServer {
                     && now - waitingSince
                             > HEAD_START_MILLIS
                                     + (stream.bytesAcknowledged() - acknowledgedBefore) / LEAST_BYTES_PER_MILLI;
+        }
+
+        /** Whether a tenant may have its room. A short response that is not yet late is spared. */
+        boolean givesWay(long now) {
+            return tenant == null && (charge > 2 * RpcTransport.SHORT_BYTES || isStalled(now));
         }
 
         void beginWaiting(long now) {
@@ -168,8 +175,7 @@ public final class StreamServer {
     private final Set<Caller> ready = new LinkedHashSet<>();
     private final Budget strangers = new Budget(STRANGERS_BYTES, STRANGER_WINDOW_BYTES);
     private final Map<Address, Budget> members = new HashMap<>();
-    /** The shortest response first, and otherwise in turn, so that long ones which are never fetched keep out no shorter. */
-    private final NavigableMap<Integer, SequencedSet<Caller>> wantingRoom = new TreeMap<>();
+    private final RoomQueue<Caller> wantingRoom = new RoomQueue<>();
 
     private long nextSearchAt = Long.MIN_VALUE;
     private int working;
@@ -280,9 +286,13 @@ public final class StreamServer {
         else budget.charged.remove(caller);
         long now = clock.getAsLong();
         while (budget.used > budget.limit) {
-            evict(Collections.max(
+            Caller worst = Collections.max(
                     budget.charged,
-                    Comparator.comparingLong(each -> each.charge * (now - each.waitingSince + ROUND_TRIP_MILLIS))));
+                    Comparator.comparingLong(each -> each.charge * (now - each.waitingSince + ROUND_TRIP_MILLIS)));
+            evict(
+                    worst.tenant == null
+                            ? worst
+                            : largest(budget, it -> it.givesWay(now)).orElse(worst));
         }
     }
 
@@ -291,13 +301,16 @@ public final class StreamServer {
         caller.stream.abort(Reason.PEER_FULL);
     }
 
-    private boolean makeRoomFor(int bytes) {
+    private static Optional<Caller> largest(Budget budget, Predicate<Caller> mayBeEnded) {
+        return budget.charged.stream().filter(mayBeEnded).max(Comparator.comparingLong(it -> it.charge));
+    }
+
+    private boolean makeRoomFor(Caller next) {
         long now = clock.getAsLong();
-        while (strangers.used + bytes > ROOM_FOR_LONG_BYTES) {
+        while (strangers.used + next.wantedBytes > ROOM_FOR_LONG_BYTES) {
             if (now < nextSearchAt) return false;
-            Optional<Caller> stalled = strangers.charged.stream()
-                    .filter(it -> it.isStalled(now))
-                    .max(Comparator.comparingLong(it -> it.charge));
+            Optional<Caller> stalled =
+                    largest(strangers, it -> it.isStalled(now) || (next.tenant != null && it.givesWay(now)));
             if (stalled.isEmpty()) nextSearchAt = now + SEARCH_EVERY_MILLIS;
             else evict(stalled.get());
         }
@@ -305,14 +318,13 @@ public final class StreamServer {
     }
 
     private void stopWanting(Caller caller) {
-        wantingRoom.computeIfPresent(
-                caller.wantedBytes / LONG_BYTES, (_, alike) -> alike.remove(caller) && alike.isEmpty() ? null : alike);
+        wantingRoom.remove(caller, caller.tenant, caller.wantedBytes / LONG_BYTES);
     }
 
     private void giveTurns() {
-        while (!wantingRoom.isEmpty()) {
-            Caller next = wantingRoom.firstEntry().getValue().getFirst();
-            if (!makeRoomFor(next.wantedBytes)) return;
+        while (wantingRoom.first().isPresent()) {
+            Caller next = wantingRoom.first().orElseThrow();
+            if (!makeRoomFor(next)) return;
             if (!callers.containsKey(next.stream)) continue;
             stopWanting(next);
             next.hasItsTurn = true;
@@ -376,6 +388,11 @@ public final class StreamServer {
         }
 
         @Override
+        public void onTenant(Object account) {
+            loop.execute(() -> caller.tenant = account);
+        }
+
+        @Override
         public AtomicLong cursor() {
             return caller.cursor;
         }
@@ -411,9 +428,8 @@ public final class StreamServer {
                 && !caller.hasItsTurn
                 && strangers.used + response.length > ROOM_FOR_LONG_BYTES) {
             caller.wantedBytes = response.length;
-            wantingRoom
-                    .computeIfAbsent(response.length / LONG_BYTES, _ -> new LinkedHashSet<>())
-                    .add(caller);
+            wantingRoom.add(caller, caller.tenant, response.length / LONG_BYTES);
+            if (caller.tenant != null) nextSearchAt = Long.MIN_VALUE;
             charge(caller);
             return;
         }

@@ -16,9 +16,11 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Id;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A request is one byte, the number of KiB that its response is to have, less one. With 1 KiB it is held first. */
+/**
+ * A request is one byte, the number of KiB that its response is to have, less one. With 1 KiB it is held first. Callers with
+ * negative numbers are tenants, a hundred to an account.
+ */
 class StreamServerTest {
     /** The chunks that a host asks another for at once. */
     private static final int WINDOW = 8;
@@ -40,6 +42,8 @@ class StreamServerTest {
 
         @Override
         public byte[] answer(Address caller, byte[] request, RpcTransport.Server dispatcher) {
+            int number = ByteBuffer.wrap(caller.reveal()).getInt();
+            if (number < 0) dispatcher.onTenant(number / 100);
             if (request[0] == 0 && dispatcher.mayHold()) {
                 holds.add(new CompletableFuture<>());
                 dispatcher.hold(holds.getLast(), Duration.ofHours(1));
@@ -110,12 +114,31 @@ class StreamServerTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/strangers-fill-a-drop.md")
-    void aReaderWhoHasAlwaysAcknowledgedDoesNotWaitBehindCallersWhoNeverDo() {
-        var reader = new FakeStream(address(1));
+    void aTenantDoesNotWaitBehindStrangersWhoNeverAcknowledge() {
+        var reader = new FakeStream(address(-1));
         reader.ask(256);
         reader.acknowledge();
         for (int i = 2; i <= 30; i++) new FakeStream(address(i)).ask(256);
+
+        reader.ask(256);
+
+        assertThat(reader.unacknowledged).containsExactly(256 << 10);
+    }
+
+    @Test
+    void strangersWhoAskForLessThanALongResponseCannotEndATenantsDownload() {
+        var reader = new FakeStream(address(-1));
+        reader.ask(256);
+
+        for (int i = 1; i <= 200; i++) new FakeStream(address(i)).ask(60);
+
+        assertThat(reader.ended).isFalse();
+    }
+
+    @Test
+    void aTenantWithManyStreamsKeepsAnotherWaitingForOneTurn() {
+        for (int i = 1; i < 100; i++) new FakeStream(address(-i)).ask(256);
+        var reader = new FakeStream(address(-100));
 
         reader.ask(256);
         now += 4_000;
