@@ -40,3 +40,15 @@ An invitation that is made after the removal does prevent it, since no older ros
 
 **Refusing was weighed again at f14d457b, and not built.** It would break `bac96f4a`'s documented `--send-unchecked` and its story of T20, and a source in a hurry would lose more than they gain. It would not restore T33 either,
 since two restarted hosts with old disks also take a provisional tip. A lone host could show a peer's recent signature on its roster, but it has one only in the first minutes of an outage. After those, that is refusing again.
+
+## The proof, and the choice
+
+1. In one history Ben is removed, the hosts that know it are unreachable, and one host has a disk from before. In another nobody was removed, and the same host has only restarted.
+2. The source keeps no state, and its invitation is older than the removal. It gets the same bytes in both, so it does the same in both.
+3. Whatever it seals must be readable by the present journalists without the silent hosts, or it has not been sent. In the second history Ben is one of those.
+4. So it seals to Ben in both, or sends nothing in both.
+
+**The default sends nothing**, so with default settings there is no leak. The only question is whether a source may overrule that, and it stays so. Refusing would leave 37% of tips unsent in the stories with two hosts, against 8%,
+and a source who cannot come back has then lost the tip for certain. The leak needs a removal, an old disk, a second host that is out, and a host that helps the former journalist.
+
+**What the product says.** Before the box that gives consent: "It could name someone who has left, and a server in the wrong hands could give that person your message. If that would put you in danger, come back later."
