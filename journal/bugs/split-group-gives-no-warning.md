@@ -2,7 +2,7 @@
 
     Findings: K36, C1
     Status: open
-    Test: StoreSearchTest.aReaderOfTwoMachinesThatHaveNotHeardOfTheirTwinsIsWarned
+    Test: StoreSearchTest.aReaderOfTwoMachinesThatHaveNotHeardOfTheirTwinsIsWarned (expected to fail), whenItsHalvesHaveMetAReaderIsToldOfABreakSinceTheOlderOneConfirmed
     Found by: a model reading the documents, at bac96f4a
 
 The model and the store's judge claimed nothing after a double fault once any seat had had two machines. Any replacement, however long ago, thus excused a silent loss.
@@ -31,13 +31,31 @@ It costs nothing unless a run is older than a break. A host whose clock is behin
 
 **That cure had two gaps, and one is closed.** An A' that had caught up, but had yet to mark its disk, answered as catching up and then served. Now a change of view before it serves begins its rounds again, as in the model (`SeatTest`).
 
-**A clock that puts A' after the break still hides it**: `norDoesOneWhoseClockWasAheadWhenItStarted`. The commit "Doubt a forgotten run without a clock, and serve only in the view caught up in" had a host with a break doubt every later run.
-That passed the story, the model in 23,257,554 states, and 1,500 seeds of the store's search. **It was taken back.** Only the doubter's own call lifts a doubt, and on real processes those calls still reach a twin's earlier machine.
-So after any break a [later twin never served](later-twin-never-serves.md). Restarts also took 5 to 9.5 s, against 4.5 s. It would work if requests said whether their sender serves, which is a new field.
+**A clock that put A' after the break still hid it**: `norDoesOneWhoseClockWasAheadWhenItStarted`. The commit "Doubt a forgotten run without a clock, and serve only in the view caught up in" had a host with a break doubt every later run.
+It was taken back, because only the doubter's own call lifted a doubt, and on real processes those calls still reach a twin's earlier machine. So [a later twin never served](later-twin-never-serves.md), and restarts took 5 to 9.5 s, against 4.5 s.
 
-**The first two stay open.** Each needs two seats with two machines, so that two pairs serve with no machine in common. Each pair gets exactly the packets of a healthy group whose third host is down, which must confirm.
+**That is cured too.** Every round of catching up now begins with a `Join`, in which the caller says that it has yet to serve. That lifts the doubt, so no clock is needed. `-DGOSSIP -DSPARES=1` holds in 23,257,554 states, with hash compaction.
 
-A superseded host that is a former is copied from once it is reached. An older twin is not, so what it alone has is lost with it.
+## Why the first two have no cure while they last
 
-**A second model, reading it at 15300e78, agrees that the first two have no fix.** A pair that can hear nothing else must serve, and has nothing to warn of.
-But the cure of the third still rests on clocks. A new field, as above or as in the table's first option, is left to try.
+1. With one of three hosts down, the other two must confirm writes and answer reads. That is what a group is for.
+2. Let two machines be cut off from the third, and let their two seats get new machines, which catch up with the third. The operator may do so: to them the first two are dead.
+3. Take any run of the first two and their client, in which the third host has only died. They can send and receive exactly the same packets in the split, since nothing from the other half reaches them.
+4. So they say the same in both. If they warn or refuse in the split, they do so whenever one host is down. Leases do not help, since the two renew each other's.
+
+A model reading it at 15300e78 agreed with that. A client that has ever heard from the other half carries the news, and ends the split.
+
+## When the halves meet
+
+A superseded host that is a former is copied from once it is reached. An older twin is not, so what it alone has is lost with it. The new half's break was from before that, so it warned nobody.
+
+Now an ousted machine that has served on, unaware, signs a `Farewell` with the time of its last answer. Its successor moves its break up to that time. Both successors do, so the median of three moves.
+`whenItsHalvesHaveMetAReaderIsToldOfABreakSinceTheOlderOneConfirmed` tells the story.
+
+| option that lost | why |
+| --- | --- |
+| Any holder moves its break on an ousted machine's word | One liar, or a seized key, could then warn all readers whenever it liked. A farewell counts only in its own seat |
+| The host that both halves can reach collects two words | Only its own break would move, and one of three counts as a liar's |
+| Unsigned, passed on by the third host | That host could make one up for each of the others |
+
+Nobody is told if the old machines are switched off before they hear, since nothing of the split is left anywhere. A successor also ignores the farewell of a machine that was replaced as seized.

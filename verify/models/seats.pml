@@ -89,7 +89,7 @@ bool replyHas[MACHINES], replyCounts[MACHINES], replyServes[MACHINES], replyBrok
 
 /*
  * A host's last break, as the number of starts before it, and a mask of the seats whose runs it doubts: it heard of them only
- * after it had caught up, though they began before that break. Only -DGOSSIP tells a host that serves of such a run.
+ * after it had caught up with a break. Only -DGOSSIP tells a host that serves of such a run.
  */
 #ifdef GOSSIP
 byte breakAt[MACHINES], replyBreakAt[MACHINES], doubted[MACHINES];
@@ -102,7 +102,7 @@ byte breakAt[MACHINES], replyBreakAt[MACHINES], doubted[MACHINES];
 #ifdef NO_DOUBT
 #define DOUBTS(m, s, r) false
 #else
-#define DOUBTS(m, s, r) (caughtUp[m] && (s) != seat[m] && ((r) & 7) <= breakAt[m])
+#define DOUBTS(m, s, r) (caughtUp[m] && (s) != seat[m] && breakAt[m] > 0)
 #endif
 
 /* The client: first a writer, and then a reader. It holds the first of two responses. An answer with the record is right. */

@@ -542,7 +542,6 @@ class RegressionStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/fast-clock-moves-a-break.md", withExceptions = AssertionError.class)
     void aBreakThatAFastClockHasDatedWarnsNobodyWhoWroteLater() throws Exception {
         playWithTwoSources(
                 2,

@@ -47,12 +47,16 @@ final class Judge {
      */
     private record Confirmed(Entry entry, long offeredAt, long at, boolean honest) {}
 
+    static final String SPLIT_LOSSES_TOLD = "records of a split group that a read lacked, with a break since";
+    static final String SPLIT_LOSSES_UNTOLD = "records of a split group that a read lacked, with no break since";
+
     private static final RecordId FLOOR = SampleRecords.floor(0).id();
 
     private final Log log;
     private final Scheduler scheduler;
     private final List<HostMachine> machines;
     private final List<Confirmed> confirmed = new ArrayList<>();
+    private final List<Confirmed> confirmedInSplit = new ArrayList<>();
     private final Map<Run, HostMachine> runners = new LinkedHashMap<>();
     private final boolean excusesSplits;
     private long doubleFaultAt = -1;
@@ -121,9 +125,10 @@ final class Judge {
     void onWritten(List<Entry> entries, long offeredAt, Quorum took) {
         log.count("writes that ended " + took.assurance());
         audit();
-        if (!took.assurance().isAtLeast(Assurance.CONFIRMED) || isSplit(took)) return;
+        if (!took.assurance().isAtLeast(Assurance.CONFIRMED)) return;
         boolean honest = honestOf(took).assurance().isAtLeast(Assurance.CONFIRMED);
-        for (Entry entry : entries) confirmed.add(new Confirmed(entry, offeredAt, scheduler.now(), honest));
+        List<Confirmed> all = isSplit(took) ? confirmedInSplit : confirmed;
+        for (Entry entry : entries) all.add(new Confirmed(entry, offeredAt, scheduler.now(), honest));
     }
 
     void onRead(String who, long startedAt, Map<RecordId, Long> versions, Quorum quorum) {
@@ -141,6 +146,10 @@ final class Judge {
             // With a liar's receipt there may be one copy, which only a read of all three is sure to meet.
             boolean isOwed = each.honest || (isAll && diskLostAt < each.offeredAt && !hasSpareMachines());
             if (each.at < startedAt && isOwed) check(Rule.COMPLETE, who, each, has(versions, each.entry), quorum);
+        }
+        for (Confirmed each : confirmedInSplit) {
+            if (each.at < startedAt && !has(versions, each.entry))
+                log.count(tellsOfBreakSince(each, quorum) ? SPLIT_LOSSES_TOLD : SPLIT_LOSSES_UNTOLD);
         }
     }
 
@@ -176,16 +185,20 @@ final class Judge {
                     "lacks record " + each.entry.id().revealPrefix() + " in version " + each.entry.version());
             return;
         }
+        log.check(
+                Rule.WARNED,
+                tellsOfBreakSince(each, quorum),
+                who,
+                "lacks record " + each.entry.id().revealPrefix() + ", and knows of no break since");
+    }
+
+    private boolean tellsOfBreakSince(Confirmed each, Quorum quorum) {
         long earliest = hadWrongClock
                 ? 1
                 : SimMachine.trueTime(scheduler)
                         - Duration.ofNanos(scheduler.now() - each.offeredAt).toMillis()
                         - 1;
-        log.check(
-                Rule.WARNED,
-                quorum.lastBreak().orElse(0) >= earliest,
-                who,
-                "lacks record " + each.entry.id().revealPrefix() + ", and knows of no break since");
+        return quorum.lastBreak().orElse(0) >= earliest;
     }
 
     private Quorum honestOf(Quorum quorum) {

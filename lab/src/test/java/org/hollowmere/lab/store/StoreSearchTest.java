@@ -15,6 +15,7 @@ import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's fault search. docs/lab.md says how to run many seeds, or to see one. */
@@ -93,7 +94,6 @@ class StoreSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/split-group-gives-no-warning.md", withExceptions = AssertionError.class)
     void norDoesOneWhoseClockWasAheadWhenItStarted() throws Exception {
         forgetSuccessor(
                 List.of(
@@ -160,6 +160,29 @@ class StoreSearchTest {
         Log log = StoryRun.run(1, SPLIT);
         assertThat(log.findings()).isEmpty();
         assertThat(log.lines()).anyMatch(line -> line.endsWith("has written [0]: CONFIRMED"));
+    }
+
+    /** What only an older twin has is never copied, and it was confirmed after the break that the new twins tell of. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4})
+    void whenItsHalvesHaveMetAReaderIsToldOfABreakSinceTheOlderOneConfirmed(long seed) throws Exception {
+        List<Step> steps = List.of(
+                new Step.CutHost(0, ~0b11),
+                new Step.CutHost(1, ~0b11),
+                new Step.CutClient(1, ~0b11),
+                new Step.Twin(0, true),
+                new Step.Twin(1, true),
+                new Step.Wait(600_000),
+                new Step.Write(1, 1),
+                new Step.Write(1, 1),
+                new Step.Write(1, 1),
+                new Step.Write(1, 1),
+                new Step.Wait(60_000),
+                new Step.Heal(),
+                new Step.Wait(100_000));
+        Log log = StoryRun.run(seed, steps);
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.counts()).containsKey(Judge.SPLIT_LOSSES_TOLD).doesNotContainKey(Judge.SPLIT_LOSSES_UNTOLD);
     }
 
     @Test

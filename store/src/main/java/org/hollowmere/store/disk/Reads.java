@@ -130,6 +130,10 @@ public record Reads(Shelf shelf) {
         });
     }
 
+    public Optional<Tag> accountOf(RecordId id) throws IOException {
+        return shelf.use(table -> shown(table, id, Policy.Hidden.NOTHING).map(Row::account));
+    }
+
     /** Those of the lines that this disk has in no version so high. */
     public List<Listed> lacking(List<Listed> lines) throws IOException {
         return shelf.use(table -> {

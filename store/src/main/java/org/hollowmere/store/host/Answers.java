@@ -15,6 +15,7 @@ import org.hollowmere.store.disk.Reads;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.disk.Trust;
 import org.hollowmere.store.disk.Writer;
+import org.hollowmere.store.group.Farewell;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.protocol.Place;
@@ -74,6 +75,8 @@ final class Answers {
             boolean isSameRun =
                     before.view().runOf(host.address()).equals(after.view().runOf(host.address()));
             if (!isSameRun || before.state() != after.state()) return declined(Refusal.Reason.CATCHING_UP);
+            if (after.state() == Standing.State.SERVING
+                    && after.view().runOf(caller).isEmpty()) parts.seat().onServedClient(after.view());
             return new Response.Envelope(after.with(after.view().unchangedSince(before.view())), response);
         } catch (Malformed e) {
             return declined(Encoding.isOtherVersion(e) ? Refusal.Reason.OTHER_VERSION : Refusal.Reason.INVALID);
@@ -131,7 +134,7 @@ final class Answers {
                                         scan.credential(),
                                         host.isVouchedFor())
                                 .isPresent()
-                        ? atDisk(server).scan(scan)
+                        ? scan(scan, server)
                         : notAllowed;
             case Request.Watch(byte[] credential, Selection selection, Place after, int _) -> {
                 // What a host copies while it catches up is not news, and may be overdue.
@@ -157,10 +160,27 @@ final class Answers {
                                 parts.network().today().earliest(),
                                 !parts.seat().knowsWhatIsGoneFor(caller))
                         : notAllowed;
+            case Request.Join(Standing theirs) -> {
+                if (!isPeer) yield notAllowed;
+                parts.seat().onHeard(caller, theirs);
+                yield new Response.BreakAge(parts.seat().breakAgeMillis());
+            }
+            case Request.TakeFarewell(Farewell farewell) -> {
+                parts.seat().onFarewell(farewell, parts.network().now());
+                yield new Response.Done();
+            }
             case Request.Open(byte[] warrant, boolean founding) ->
                 isOperator(caller, warrant) ? open(founding) : notAllowed;
             default -> throw new AssertionError("it is answered in any state");
         };
+    }
+
+    /** Only a box's owner can scan it, and only one who has an account can have a record there. */
+    private Response scan(Request.Scan scan, RpcTransport.Server server) throws IOException {
+        Response.Listing page = atDisk(server).scan(scan);
+        if (!page.lines().isEmpty())
+            reads.accountOf(page.lines().getLast().id()).ifPresent(server::onTenant);
+        return page;
     }
 
     private Reads atDisk(RpcTransport.Server server) {

@@ -200,6 +200,7 @@ final class Copier implements AutoCloseable {
     }
 
     private void copy() throws IOException {
+        host.seat.farewellFor(address).ifPresent(it -> peer.tell(new Request.TakeFarewell(it)));
         if (run.isEmpty()) {
             var _ = peer.ask(new Request.Hello(false), Response.Done.class);
             return;
@@ -209,6 +210,7 @@ final class Copier implements AutoCloseable {
         noRoom = null;
         Seat.Round round = host.seat.round();
         boolean isAwaited = host.seat.awaits(address);
+        HostChannel.Call joining = isAwaited ? peer.send(new Request.Join(host.seat.standing(false, 0))) : null;
         if (hasNews.getAndSet(false)) peer.tell(new Request.Hello(true));
         if (isComparisonDue.getAndSet(false)) copied = Place.START;
         if (copied.equals(Place.START) || Futures.hasPassed(COMPARE_AGAIN, comparedAt)) compare();
@@ -222,7 +224,10 @@ final class Copier implements AutoCloseable {
         peer.onCopiedAll();
 
         chunks.wake();
-        if (!isAwaited) return;
+        if (joining == null) return;
+        HostChannel.Answer joined = joining.await(timeouts.response());
+        if (joined.response() instanceof Response.BreakAge(long millis))
+            host.seat.onBreakAge(address, joined.standing(), millis);
         Set<RecordId> gone = round.isLast ? findGone(standing) : Set.of();
         host.seat.onCopied(run.get(), round, address, standing, gone, host.network.now());
     }

@@ -13,7 +13,7 @@ import org.hollowmere.store.protocol.Standing;
 
 /**
  * Two old disks can forget a run, and open without it. That run may serve still, and lack what has been confirmed since. So a
- * host doubts a run that it hears of only after it has caught up, if that began before its break. It is {@code doubted} in
+ * host doubts a run that it hears of only after it has caught up, if it knows of a break. No clock comes into it. It is {@code doubted} in
  * verify/models/seats.pml. It lasts for one run of this host, under the lock of its {@link Seat}.
  */
 final class Doubts {
@@ -22,17 +22,20 @@ final class Doubts {
     /** The last word of each other seat's run. */
     private final Map<Run, Standing> heard = new HashMap<>();
 
-    /** @param brokenAt this run's break, if it has caught up and has one */
-    void onLearnt(View before, View now, long brokenAt) {
+    /** @param hasBreak whether this run has caught up, and has a break */
+    void onLearnt(View before, View now, boolean hasBreak) {
         doubted.retainAll(now.runs());
         heard.keySet().retainAll(now.runs());
-        if (now.runs().size() < Seating.SEATS) return;
+        if (!hasBreak || now.runs().size() < Seating.SEATS) return;
         for (Run run : now.runs()) {
-            if (!before.runs().contains(run) && run.startedAt() > 0 && run.startedAt() <= brokenAt) doubted.add(run);
+            if (!before.runs().contains(run) && run.startedAt() > 0) doubted.add(run);
         }
     }
 
-    /** A run that knows of this one and has yet to serve will catch up from it. */
+    /**
+     * A run that knows of this one and has yet to serve will catch up from it. It says so in its own first request too, since calls
+     * to its address may still reach an earlier twin.
+     */
     void onHeard(Run own, View view, Address peer, Standing standing) {
         Run theirs = view.runOf(peer).filter(standing.view().runs()::contains).orElse(null);
         if (theirs == null) return;

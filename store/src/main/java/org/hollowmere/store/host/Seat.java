@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.disk.Trust;
+import org.hollowmere.store.group.Farewell;
 import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
@@ -59,8 +60,16 @@ final class Seat {
     private List<RecordId> gone = List.of();
     private boolean serving;
     private boolean isVouchedFor;
-    private long unbrokenSince;
+    private @Nullable Break lastBreak;
+
+    /** Minus the time of the founding, or 0 if that is not known. */
+    private long founding;
+
+    /** What each donor has said of its break's age during this run. */
+    private final Map<Address, Break> donorsBreaks = new HashMap<>();
+
     private Doubts doubts = new Doubts();
+    private final Farewells farewells;
 
     /** The operator has said, during this run, that the group is new. No donor's word can then put a break before it. */
     private boolean isNew;
@@ -73,6 +82,7 @@ final class Seat {
         this.views = views;
         this.onChange = onChange;
         address = key.address();
+        farewells = new Farewells(key);
         round = new Round(views.view(), false);
     }
 
@@ -91,14 +101,15 @@ final class Seat {
         // It still answers as catching up, so a new run counts on being copied from.
         if (!serving) {
             caughtUp = false;
-            unbrokenSince = 0;
+            lastBreak = null;
+            founding = 0;
         }
-        doubts.onLearnt(before, view(), unbrokenSince);
+        doubts.onLearnt(before, view(), lastBreak != null);
         round = new Round(view(), false);
         onChange.run();
     }
 
-    /** Another host has answered this one. That may end its run, as {@link Doubts} says. */
+    /** Another host has answered this one, or has asked to catch up from it. That may end its run, as {@link Doubts} says. */
     synchronized void onHeard(Address peer, Standing standing) throws IOException {
         Run run = run().orElse(null);
         if (run == null) return;
@@ -139,7 +150,9 @@ final class Seat {
     synchronized void stop() {
         own = null;
         caughtUp = serving = isVouchedFor = isNew = false;
-        unbrokenSince = 0;
+        lastBreak = null;
+        founding = 0;
+        donorsBreaks.clear();
         foundedIn = null;
         doubts = new Doubts();
         round = new Round(view(), false);
@@ -160,6 +173,37 @@ final class Seat {
         return !caughtUp && run().isPresent() && view().runOf(donor).isPresent() && !round.heard.containsKey(donor);
     }
 
+    synchronized long breakAgeMillis() {
+        return lastBreak == null ? 0 : lastBreak.ageMillis();
+    }
+
+    synchronized void onBreakAge(Address donor, Standing standing, long millis) {
+        if (awaits(donor)) donorsBreaks.put(donor, Break.of(standing.unbrokenSince(), millis));
+    }
+
+    synchronized void onTime(long now) {
+        if (lastBreak != null) lastBreak.onTime(now);
+        if (run().isEmpty()) farewells.onOusted(view(), now);
+    }
+
+    synchronized void onServedClient(View view) {
+        farewells.onServedClient(view);
+    }
+
+    /** What that host should hear: this machine's own if it is ousted, and otherwise one from that host's twin or former. */
+    synchronized Optional<Farewell> farewellFor(Address peer) {
+        return run().isEmpty() ? farewells.own() : view().runOf(peer).flatMap(it -> farewells.of(it.seating()));
+    }
+
+    /** What the two halves of a split group confirmed may not have come together. No group splits without a break. */
+    synchronized void onFarewell(Farewell farewell, long now) {
+        farewells.keep(farewell, view());
+        if (!serving || lastBreak == null || farewell.servedUntil() <= lastBreak.dated()) return;
+        if (run().filter(it -> farewell.isFor(it.seating())).isEmpty()) return;
+        lastBreak = Break.of(farewell.servedUntil(), 0);
+        lastBreak.onTime(now);
+    }
+
     /**
      * A copying that began in that run and round has ended. This disk has all that the donor had when it gave that standing,
      * or else at some earlier time when it served in the same view.
@@ -176,25 +220,36 @@ final class Seat {
         Collection<Standing> donors = round.heard.values();
         if (round.isLast) {
             // A donor that is not serving may lack what only it and this host's disk had.
-            boolean founding = donors.stream().allMatch(Standing::founding);
-            boolean unsure = !founding && donors.stream().anyMatch(it -> it.state() != Standing.State.SERVING);
-            long latest =
-                    donors.stream().mapToLong(Standing::unbrokenSince).max().orElse(0);
-            unbrokenSince = isNew ? 0 : Math.clamp(unsure ? now : latest, 0, now);
-            if (unbrokenSince == 0) {
-                unbrokenSince = donors.stream()
-                        .mapToLong(Standing::unbrokenSince)
-                        .filter(time -> time < 0)
-                        .max()
-                        .orElse(founding || isNew ? -now : 0);
-            }
-            foundedIn = founding || isNew ? round.view : null;
+            boolean areFounding = donors.stream().allMatch(Standing::founding);
+            boolean unsure = !areFounding && donors.stream().anyMatch(it -> it.state() != Standing.State.SERVING);
+            if (!isNew) lastBreak = unsure ? Break.of(now, 0) : latestOfDonors().orElse(null);
+            if (lastBreak != null) lastBreak.onTime(now);
+            founding = donors.stream()
+                    .mapToLong(Standing::unbrokenSince)
+                    .filter(time -> time < 0)
+                    .max()
+                    .orElse(areFounding || isNew ? -now : 0);
+            foundedIn = areFounding || isNew ? round.view : null;
             gone = round.gone;
             caughtUp = true;
         } else {
             round = new Round(round.view, true);
         }
         onChange.run();
+    }
+
+    /** A break whose age is not known may be as late as the present. */
+    private Optional<Break> latestOfDonors() {
+        return round.heard.entrySet().stream()
+                .filter(each -> each.getValue().unbrokenSince() > 0)
+                .map(each -> Optional.ofNullable(donorsBreaks.get(each.getKey()))
+                        .filter(told -> told.dated() == each.getValue().unbrokenSince())
+                        .orElseGet(() -> Break.of(each.getValue().unbrokenSince(), 0)))
+                .reduce(Break::later);
+    }
+
+    private long unbrokenSince() {
+        return lastBreak == null ? founding : lastBreak.date();
     }
 
     /** Returns what is gone from every donor. It would be erased before serving, and can make the room to get there. */
@@ -223,7 +278,7 @@ final class Seat {
     synchronized boolean knowsWhatIsGoneFor(Address peer) {
         Run theirs = view().runOf(peer).orElse(null);
         if (theirs == null)
-            return serving && Math.max(0, unbrokenSince) < replacedAt(peer) - OPERATORS_CLOCK_ERROR.toMillis();
+            return serving && Math.max(0, unbrokenSince()) < replacedAt(peer) - OPERATORS_CLOCK_ERROR.toMillis();
         return views.hasMet(theirs.seating().seat())
                 && (serving || (trust == Trust.USED && view().runs().size() == Seating.SEATS));
     }
@@ -258,7 +313,7 @@ final class Seat {
         else if (own == null) state = Standing.State.STARTING;
         else if (serving) state = Standing.State.SERVING;
         else state = trust == Trust.EMPTY ? Standing.State.EMPTY : Standing.State.CATCHING_UP;
-        boolean founding = serving ? view().equals(foundedIn) : trust == Trust.FOUNDING;
-        return new Standing(doubts.shown(view()), state, unbrokenSince, founding, hasAllChunks, percentFull);
+        boolean isFounding = serving ? view().equals(foundedIn) : trust == Trust.FOUNDING;
+        return new Standing(doubts.shown(view()), state, unbrokenSince(), isFounding, hasAllChunks, percentFull);
     }
 }

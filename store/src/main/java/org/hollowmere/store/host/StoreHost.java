@@ -238,6 +238,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                 seatChanged.await(wait);
                 try {
                     advance(parts.network());
+                    seat.onTime(parts.network().now());
                     clocksDiffer = !parts.network().today().clocksAgree();
                     wait = timeouts.straggler();
                 } catch (IOException e) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.group.Farewell;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
@@ -25,7 +26,7 @@ public sealed interface Request {
         public static Envelope parse(byte[] bytes, View known) throws Malformed {
             var in = new WireReader(bytes);
             Encoding.version(in, VERSION, VERSION);
-            return in.end(new Envelope(View.read(in, known), read(in)));
+            return in.end(new Envelope(View.read(in, known), read(in, known)));
         }
 
         public byte[] toBytes() {
@@ -98,13 +99,19 @@ public sealed interface Request {
     /** For the group's hosts: which of these records it knows to have expired, and to be gone. */
     record FindGone(List<Range.Key> keys) implements Request {}
 
+    /** For the group's hosts: the caller begins a round of catching up from this one. */
+    record Join(Standing standing) implements Request {}
+
+    /** From an ousted host, or from one that passes it on. */
+    record TakeFarewell(Farewell farewell) implements Request {}
+
     /** For the operator: an empty disk is to count as one that has caught up, because the group is new or a loss is accepted. */
     record Open(byte[] warrant, boolean founding) implements Request {}
 
     /** For the operator. */
     record GetStatus(byte[] warrant) implements Request {}
 
-    private static Request read(WireReader in) throws Malformed {
+    private static Request read(WireReader in, View known) throws Malformed {
         return switch (in.u8()) {
             case 1 -> new Hello(in.flag());
             case 2 ->
@@ -129,6 +136,8 @@ public sealed interface Request {
                         in.flag());
             case 13 -> new FindGone(Encoding.list(in, Range.SIZE, Range.Key::read));
             case 14 -> Watch.read(in);
+            case 15 -> new Join(Standing.read(in, known));
+            case 16 -> new TakeFarewell(Farewell.read(in));
             default -> throw new Malformed("unknown request");
         };
     }
@@ -173,6 +182,8 @@ public sealed interface Request {
                 upTo.write(out);
             }
             case FindGone(List<Range.Key> keys) -> Encoding.writeList(out.u8(13), keys, Range.Key::write);
+            case Join(Standing standing) -> standing.write(out.u8(15));
+            case TakeFarewell(Farewell farewell) -> farewell.write(out.u8(16));
             case Open(byte[] warrant, boolean founding) ->
                 out.u8(10).blob(warrant).flag(founding);
             case GetStatus(byte[] warrant) -> out.u8(11).blob(warrant);

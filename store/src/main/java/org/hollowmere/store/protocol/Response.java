@@ -73,6 +73,9 @@ public sealed interface Response {
 
     record Status(HostStatus status) implements Response {}
 
+    /** How long ago the break in its standing was, at least, by monotonic clocks. */
+    record BreakAge(long millis) implements Response {}
+
     private static Response read(WireReader in) throws Malformed {
         return switch (in.u8()) {
             case 1 -> new Done();
@@ -85,6 +88,7 @@ public sealed interface Response {
             case 8 ->
                 new RangeListing(Encoding.list(in, MAX_LINES, Listed::read), Encoding.optional(in, Range.Key::read));
             case 9 -> new Status(HostStatus.read(in));
+            case 10 -> new BreakAge(in.i64());
             default -> throw new Malformed("unknown response");
         };
     }
@@ -111,6 +115,7 @@ public sealed interface Response {
                 Encoding.writeOptional(out, next, Range.Key::write);
             }
             case Status(HostStatus status) -> status.write(out.u8(9));
+            case BreakAge(long millis) -> out.u8(10).i64(millis);
         }
     }
 }

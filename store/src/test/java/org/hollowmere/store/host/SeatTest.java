@@ -83,13 +83,15 @@ class SeatTest {
         assertThat(seat.awaits(peer.address())).isTrue();
     }
 
-    /** Calls to that address may still reach the earlier machine, so no answer would lift a doubt. */
+    /** Calls to that address may still reach the earlier machine, so only its own request can lift the doubt. */
     @Test
-    void aTwinThatStartsAfterABreakIsNamedAtOnce() throws Exception {
+    void aTwinThatStartsAfterABreakIsNamedOnceItAsksToCatchUp() throws Exception {
         Seat seat = serving(keys.getFirst(), Standing.State.CATCHING_UP, 1000);
         Run twin = all.runs().getLast().next(keys.getLast().seed(), 2000);
 
         seat.learn(all.with(List.of(twin)));
+        assertThat(seat.standing(true, 0).view().runs()).doesNotContain(twin);
+        seat.onHeard(twin.host(), standing(seat, Standing.State.EMPTY));
 
         assertThat(seat.standing(true, 0).view().runs()).contains(twin);
     }
