@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -57,15 +56,9 @@ class MailSearchTest {
 
     /** journal/bugs/nine-mail-stories-fail.md has their causes. */
     @ParameterizedTest
-    @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408, 414282, 444333})
+    @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408, 414282, 444333, 506298})
     void wholeStoriesThatOnceFailed(long seed) throws Exception {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
-    }
-
-    @Test
-    @ExpectedToFail("journal/bugs/letter-comes-again-at-full-hosts.md")
-    void aStoryThatStillRepeatsALetter() throws Exception {
-        World.run(506298, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
     @Test
