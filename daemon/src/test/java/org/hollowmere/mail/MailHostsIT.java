@@ -56,7 +56,7 @@ class MailHostsIT {
                 Client.await(owner.ack(shown.get(1).stream(), shown.get(1).seq()));
             }
             Path keys = folder.resolve("box.key");
-            succeed("keys", "export", "box", keys, "--data", NETWORK.data(5));
+            succeed("keys", "export", "--plain", "box", keys, "--data", NETWORK.data(5));
             NETWORK.kill(5);
 
             Path backup = backups.resolve("old");
@@ -67,6 +67,7 @@ class MailHostsIT {
                     .strip();
             NETWORK.restart(12, "--mail-host", newKey);
             Run.await("all three to serve", () -> operate(folder, "status").exitCode() == 0);
+            Run.await("the new host to say so", () -> statusOfHost(12).exitCode() == 0);
             Run.Result conflict = operate(backup, "status");
             assertThat(conflict.exitCode()).isNotZero();
             assertThat(conflict.err()).contains("host-4.key must not be started");
@@ -92,7 +93,13 @@ class MailHostsIT {
                 assertThat(owner.status().texts("warnings")).anyMatch(it -> it.contains("Fewer than two mail hosts"));
             }
             assertThat(operate(folder, "status").out()).contains("The group is closed", "silent");
+            Run.await("the last host to raise the alarm", () -> statusOfHost(12).exitCode() == 3);
+            assertThat(statusOfHost(12).out()).contains("Mail host     serving", "the group is closed");
         }
+    }
+
+    private static Run.Result statusOfHost(int router) throws Exception {
+        return Run.hollowmere("status", "--data", NETWORK.data(router));
     }
 
     private static String found(Path folder) throws Exception {

@@ -1,35 +1,42 @@
 package org.hollowmere.text;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.FormatStyle;
+import java.util.Locale;
 import java.util.Map;
 import java.util.ResourceBundle;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Every word that sources and journalists are shown, from {@code text.properties} or a translation beside it. */
+/** Every word that sources and journalists are shown, from the property files beside this class or their translations. */
 public final class Text {
-    private static final ResourceBundle BUNDLE = ResourceBundle.getBundle(Text.class.getPackageName() + ".text");
+    private static final Map<String, String> TEXTS = Stream.of("text", "cleaning")
+            .map(name -> ResourceBundle.getBundle(Text.class.getPackageName() + "." + name, UserLocale.language()))
+            .flatMap(bundle -> bundle.keySet().stream().map(key -> Map.entry(key, bundle.getString(key))))
+            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
     private Text() {}
 
     public static String of(String key, Object... arguments) {
-        return BUNDLE.getString(key).formatted(arguments);
+        return String.format(Locale.ROOT, requireNonNull(TEXTS.get(key), key), arguments);
     }
 
     /** From the keys {@code problem_KEY} and {@code problem_KEY_hint}. */
     public static Problem problem(String key, Object... arguments) {
-        return new Problem(of("problem_" + key, arguments), of("problem_" + key + "_hint", arguments));
+        return new Problem(of("problem_" + key, arguments), of("problem_" + key + "_hint", arguments), key);
     }
 
     /** A hint that speaks of options or commands has other words for a page, under {@code page_problem_KEY_hint}. */
     public static String hintForPage(Problem problem) {
-        return BUNDLE.keySet().stream()
-                .filter(key -> key.endsWith("_hint") && BUNDLE.containsKey("page_" + key))
-                .filter(key -> BUNDLE.getString(key).equals(problem.hint()))
+        return TEXTS.keySet().stream()
+                .filter(key -> key.endsWith("_hint") && TEXTS.containsKey("page_" + key))
+                .filter(key -> problem.hint().equals(TEXTS.get(key)))
                 .findFirst()
                 .map(key -> of("page_" + key))
                 .orElse(problem.hint());
@@ -37,7 +44,7 @@ public final class Text {
 
     /** For templates. */
     public static Map<String, String> all() {
-        return BUNDLE.keySet().stream().collect(Collectors.toMap(key -> key, BUNDLE::getString));
+        return TEXTS;
     }
 
     /** A stranger's text, without what could drive a terminal or reorder what follows it. */
@@ -64,11 +71,13 @@ public final class Text {
     }
 
     public static String day(int day) {
-        return LocalDate.ofEpochDay(day).format(DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG));
+        return LocalDate.ofEpochDay(day)
+                .format(DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG).withLocale(UserLocale.dates()));
     }
 
     public static String time(long unixSeconds) {
         return DateTimeFormatter.ofLocalizedDateTime(FormatStyle.MEDIUM, FormatStyle.SHORT)
+                .withLocale(UserLocale.dates())
                 .format(Instant.ofEpochSecond(unixSeconds).atZone(ZoneId.systemDefault()));
     }
 }

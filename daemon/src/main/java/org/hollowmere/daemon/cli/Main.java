@@ -9,7 +9,9 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.config.Version;
 import org.hollowmere.node.system.OperatingSystem;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.UserLocale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -62,6 +64,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        UserLocale.confine();
         // They name a newsroom, files and a message, and the command runs for minutes.
         if (arguments.length > 2
                 && Set.of("tip send", "tip replies", "desk reply").contains(arguments[0] + " " + arguments[1]))
@@ -130,7 +133,9 @@ public final class Main {
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         if (!(failure instanceof Problem problem)) throw failure;
         report(problem, command);
-        return ExitCode.SOFTWARE;
+        // A supervisor starts these again after any other failure.
+        boolean isService = Set.of("router", "bridge").contains(command.getCommandName());
+        return isService && problem instanceof BadSettings ? ExitCode.USAGE : ExitCode.SOFTWARE;
     }
 
     private static void report(Problem problem, CommandLine command) {

@@ -48,6 +48,11 @@ public interface RpcTransport {
         return false;
     }
 
+    /** Whether its line seems to drop packets of full size. It is only for telling the user why a call has failed. */
+    default boolean losesLongPackets() {
+        return false;
+    }
+
     /** Whether it has a line, and {@link #lacksSafeRoute}. That takes ten minutes or more to end, so nobody waits for it. */
     default boolean refusesToCall() {
         return lacksSafeRoute() && !isOffline();
@@ -93,6 +98,9 @@ public interface RpcTransport {
         default AtomicLong cursor() {
             return new AtomicLong();
         }
+
+        /** The caller has shown that it has an account here. Its stream's responses then go before strangers'. */
+        default void onTenant(Object account) {}
 
         /** From now on the request only waits for its turn at the disk, and need keep no other from being checked. At most once. */
         default void onWaitingForDisk() {}
