@@ -27,7 +27,10 @@ import org.hollowmere.daemon.api.Services;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.config.SharedMachineLock;
 import org.hollowmere.daemon.console.Console;
+import org.hollowmere.daemon.health.HostHealth;
+import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.traffic.TrafficMeter;
 import org.hollowmere.mail.Mailboxes;
@@ -45,6 +48,7 @@ import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Transport;
 import org.hollowmere.node.Worker;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,11 +72,12 @@ public final class Daemon implements AutoCloseable {
     private final Upkeep upkeep;
     private final TrafficMeter traffic;
 
-    private Daemon(Settings settings, Harness harness, Deque<AutoCloseable> parts) throws Problem {
+    private Daemon(Settings settings, Harness harness, boolean ownsProcess, Deque<AutoCloseable> parts) throws Problem {
         this.parts = parts;
         directory = new DataDirectory(settings.data());
         parts.push(directory.lock());
         Role role = Role.of(settings, directory, Runtime.getRuntime().maxMemory());
+        if (ownsProcess) parts.push(SharedMachineLock.enter(role, settings));
         Crypto crypto = role.listed() ? SodiumCrypto.forRelay() : new SodiumCrypto();
         loop = newLoop(settings, role, harness, crypto);
         loop.destinations().limitAddresses(role.maxAddresses());
@@ -89,10 +94,9 @@ public final class Daemon implements AutoCloseable {
         Sites sites = Apps.start(settings.apps(), role.maxAddresses(), loop, directory, memory, crypto);
         Optional<NewsroomHost> host = openNewsroomHost(settings.apps());
         Optional<MailHost> mailHost = openMailHost(settings.apps());
-        Supplier<List<String>> hostWarnings =
-                () -> Stream.of(host.map(NewsroomHost::warnings), mailHost.map(MailHost::warnings))
-                        .flatMap(warnings -> warnings.orElse(List.of()).stream())
-                        .toList();
+        Supplier<List<HostHealth>> hosts = () -> Stream.of(host.map(Daemon::health), mailHost.map(MailHost::health))
+                .flatMap(Optional::stream)
+                .toList();
         api = ApiServer.open(
                 new Services(
                         loop,
@@ -102,29 +106,37 @@ public final class Daemon implements AutoCloseable {
                         Outbox.Host.of(loop, arrivals),
                         mailboxes,
                         sites,
-                        hostWarnings,
-                        () -> mailHost.map(MailHost::state),
+                        hosts,
                         traffic,
                         role,
                         settings.testnet()),
                 memory);
         parts.push(api);
         Integer consolePort = settings.apps().consolePort();
-        if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
+        if (consolePort != null) openConsole(consolePort, settings, hosts, () -> host.flatMap(NewsroomHost::status));
     }
 
     public static Daemon start(Settings settings) throws Problem {
         return start(settings, Harness.NONE);
     }
 
+    /** For the one router of this process, which is kept apart from the user's other routers. */
+    public static Daemon startAsProcess(Settings settings) throws Problem {
+        return start(settings, Harness.NONE, true);
+    }
+
     /** Returns with every socket open and the router's thread running; joining the network takes a little longer. */
     public static Daemon start(Settings settings, Harness harness) throws Problem {
+        return start(settings, harness, false);
+    }
+
+    private static Daemon start(Settings settings, Harness harness, boolean ownsProcess) throws Problem {
         if (!harness.equals(Harness.NONE) && !settings.testnet()) {
-            throw new Problem("The lab may not instrument a router of a real network.", "Add --testnet.");
+            throw new BadSettings("The lab may not instrument a router of a real network.", "Add --testnet.");
         }
         var parts = new ArrayDeque<AutoCloseable>();
         try {
-            var daemon = new Daemon(settings, harness, parts);
+            var daemon = new Daemon(settings, harness, ownsProcess, parts);
             daemon.loop.start();
             String where = settings.bridge() == null ? "on UDP port " + daemon.port() : "behind a bridge";
             LOG.info("Started {}, with data in {}", where, settings.data());
@@ -208,6 +220,13 @@ public final class Daemon implements AutoCloseable {
         return Optional.of(host);
     }
 
+    private static HostHealth health(NewsroomHost host) {
+        return host.status()
+                .map(it -> new HostHealth(
+                        HostHealth.Kind.NEWSROOM, it.state(), it.inTrouble(), it.percentFull(), host.warnings()))
+                .orElseGet(() -> HostHealth.starting(HostHealth.Kind.NEWSROOM, host.warnings()));
+    }
+
     private Optional<MailHost> openMailHost(AppSettings apps) throws Problem {
         if (apps.mailHost() == null) return Optional.empty();
         var host = new MailHost(apps.mailHost(), (long) apps.mailHostQuotaMib() << 20, directory, loop);
@@ -215,10 +234,13 @@ public final class Daemon implements AutoCloseable {
         return Optional.of(host);
     }
 
-    private void openConsole(int port, Settings settings, Supplier<Optional<NewsroomStatus>> host) throws Problem {
+    private void openConsole(
+            int port, Settings settings, Supplier<List<HostHealth>> hosts, Supplier<Optional<NewsroomStatus>> newsroom)
+            throws Problem {
         try {
-            parts.push(new Console(
-                    port, settings, loop, traffic, () -> mailboxes.problems().size(), host));
+            Supplier<Hosted> hosted = () ->
+                    new Hosted(mailboxes.problems().size(), mailboxes.warnings().size(), hosts.get());
+            parts.push(new Console(port, settings, loop, traffic, hosted, newsroom));
             LOG.info("The console is at http://127.0.0.1:{}/", port);
         } catch (IOException e) {
             throw Apps.cannotListen(port, "--console", e);
@@ -279,13 +301,13 @@ public final class Daemon implements AutoCloseable {
             return cards;
         }
         if (!cards.isEmpty()) {
-            throw new Problem(
+            throw new BadSettings(
                     "Every contact card in the bootstrap file names a private address.",
                     "For a private network, add --testnet.");
         }
         String what = "This router knows no other router: the bootstrap list is empty, and no peers are saved.";
         if (settings.client() || settings.floodfill() != FloodfillPolicy.ALWAYS) {
-            throw new Problem(what, BootstrapFile.HOW_TO_GET_CARDS);
+            throw new BadSettings(what, BootstrapFile.HOW_TO_GET_CARDS);
         }
         LOG.warn("{} It will wait for incoming links, as the first floodfill of a new network.", what);
         return cards;

@@ -14,14 +14,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.config.Version;
+import org.hollowmere.daemon.health.HostHealth;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.daemon.traffic.Totals;
 import org.hollowmere.daemon.traffic.Traffic;
 import org.hollowmere.newsroom.host.NewsroomStatus;
+import org.hollowmere.node.bridge.BridgeStatus;
 
 /** A sample in Prometheus's text format. Only the version has a label, so no series can follow one peer or destination. */
 final class Metrics {
@@ -30,7 +33,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static byte[] render(Sample sample, Optional<NewsroomStatus> host, long now) throws IOException {
+    static byte[] render(Sample sample, Optional<NewsroomStatus> newsroom, long now) throws IOException {
         RouterStatus status = sample.status();
         long unready = status.destinations().stream().filter(it -> !it.ready()).count();
         var metrics = new ArrayList<>(List.of(
@@ -63,17 +66,47 @@ final class Metrics {
                         "Destinations open on this router.",
                         status.destinations().size()),
                 gauge("destinations_not_ready", "Destinations that lack tunnels or cannot be found.", (double) unready),
-                gauge("mailboxes_offline", "Mailboxes that are damaged or lack tunnels.", sample.mailboxesOffline()),
+                gauge(
+                        "mailboxes_offline",
+                        "Mailboxes that are damaged or lack tunnels.",
+                        sample.hosted().mailboxesOffline()),
+                gauge(
+                        "mailbox_warnings",
+                        "Number of warnings about mailboxes in `hollowmere status`.",
+                        sample.hosted().mailboxWarnings()),
                 gauge(
                         "sample_age_seconds",
                         "Age of these metrics. It is under 6 unless the event loop has stalled.",
                         (now - sample.at()) / 1e3)));
         metrics.add(version());
         metrics.addAll(ofTraffic(sample.traffic()));
-        host.map(Metrics::ofHost).ifPresent(metrics::addAll);
+        sample.hosted().hosts().forEach(each -> metrics.addAll(ofHost(each)));
+        newsroom.map(Metrics::ofNewsroom).ifPresent(metrics::addAll);
         sample.counters()
                 .forEach((name, value) -> metrics.add(
                         counter(name, "Total since the router started: " + name.replace('_', ' ') + ".", value)));
+        return write(metrics);
+    }
+
+    static byte[] render(BridgeStatus bridge) throws IOException {
+        var metrics = new ArrayList<>(List.of(
+                version(),
+                flag("bridge_in_trouble", "Whether this bridge fails or endangers its users.", bridge.inTrouble()),
+                gauge(
+                        "bridge_warnings",
+                        "Number of warnings in `hollowmere bridge status`.",
+                        bridge.warnings().size()),
+                gauge("bridge_sessions", "Users who are connected.", bridge.sessions()),
+                gauge("bridge_max_sessions", "Users who may be connected at once.", bridge.maxSessions())));
+        bridge.counters().forEach((counter, value) -> {
+            String name = counter.name().toLowerCase(Locale.ROOT);
+            metrics.add(counter(
+                    "bridge_" + name, "Total since the bridge started: " + name.replace('_', ' ') + ".", value));
+        });
+        return write(metrics);
+    }
+
+    private static byte[] write(List<MetricSnapshot> metrics) throws IOException {
         var text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics));
         return text.toByteArray();
@@ -106,22 +139,28 @@ final class Metrics {
         return metrics;
     }
 
+    private static List<MetricSnapshot> ofHost(HostHealth host) {
+        String kind = host.kind().word();
+        return List.of(
+                flag(kind + "_host_in_trouble", "Whether this host should confirm mail, and cannot.", host.inTrouble()),
+                gauge(kind + "_full_ratio", "Fraction of the host's disk quota in use.", host.percentFull() / 100.0),
+                gauge(
+                        kind + "_warnings",
+                        "Number of the host's warnings in `hollowmere status`.",
+                        host.warnings().size()));
+    }
+
     /** None of these counts stored items, since a monitoring system would then record when each tip came. */
-    private static List<MetricSnapshot> ofHost(NewsroomStatus host) {
+    private static List<MetricSnapshot> ofNewsroom(NewsroomStatus host) {
         return List.of(
                 flag(
                         "newsroom_caught_up",
                         "Whether this host has copied every item from the other hosts.",
                         host.caughtUp()),
                 gauge(
-                        "newsroom_full_ratio",
-                        "Fraction of the newsroom's disk quota in use.",
-                        host.percentFull() / 100.0),
-                gauge(
                         "newsroom_roster_days_left",
                         "Days until the roster expires and sources can no longer write.",
                         host.rosterDaysLeft()),
-                gauge("newsroom_warnings", "Number of the host's warnings in `hollowmere status`.", host.warnings()),
                 flag(
                         "newsroom_unseen_mail_expiring",
                         "Whether mail that no desk has fetched in full is within a week of its date, or past it.",

@@ -89,14 +89,9 @@ class MailSearchTest {
 
     /** journal/bugs/nine-mail-stories-fail.md has their causes. */
     @ParameterizedTest
-    @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408, 414282, 444333})
+    @ValueSource(longs = {304119, 305643, 305807, 306369, 309963, 310425, 318408, 414282, 444333, 506298})
     void wholeStoriesThatOnceFailed(long seed) throws Exception {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
-    }
-
-    @Test
-    void aStoryThatStillRepeatsALetter() throws Exception {
-        World.run(506298, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
     @Test
