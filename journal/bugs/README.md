@@ -9,7 +9,6 @@ Written by `scripts/journal-index`.
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [A letter that stayed only for a repeat leaves a false `gap` when it expires](false-gap-after-acked-letter.md)
-- [A break that a fast clock has dated moves on with each host that catches up](fast-clock-moves-a-break.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
@@ -29,7 +28,6 @@ Written by `scripts/journal-index`.
 - [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
 - [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
 - [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
-- [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
@@ -38,21 +36,17 @@ Written by `scripts/journal-index`.
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
-- [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
 - [A large database, very many streams or many stuck readers cause stalls](stalls-under-large-loads.md)
 - [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
-- [Strangers who pay can fill their part of a drop, and delay a host's long answers](strangers-fill-a-drop.md)
 - [When most relays suddenly become 2 s slower, a few messages time out](sudden-delay-times-out-messages.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
 - [Several streams to one slow reader can still have accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
-- [Some advice has no default that could replace it](what-no-default-can-guard.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
 - [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
 
@@ -62,10 +56,15 @@ Written by `scripts/journal-index`.
 - [A flood from many addresses has a mailbox's keyed messages refused while it lasts](key-flood-from-many-addresses.md)
 - [Promise 4 cannot be kept with under three relays, or with no live address](no-route-at-all.md)
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
+- [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
 - [Readers can be warned of a loss that did not happen](power-cut-counts-as-a-break.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
+- [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
+- [Strangers who pay can fill their part of a drop](strangers-fill-a-drop.md)
+- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
+- [Some advice has no default that could replace it](what-no-default-can-guard.md)
 - [Whoever has most work or most subnets wins a flood](whoever-pays-most-wins-a-flood.md)
 
 ## Not a bug
@@ -137,6 +136,7 @@ Written by `scripts/journal-index`.
 - [A blacked-out or whitened name went without a question](blanked-name-goes-unasked.md)
 - [Two applications that both pipelined deadlocked](blocked-acks.md)
 - [A long bridge file lost its proxy without a word](bridge-file-cut-short.md)
+- [A bridge does not answer a Close frame](bridge-ignores-close.md)
 - [A bridge's path answered unlike a missing page, and passed the site's rules on addresses](bridge-path-answers-differently.md)
 - [One address could hold all of a bridge's sessions](bridge-quota-escaped-by-moving.md)
 - [TLS tickets linked a device's calls to its bridge](bridge-tls-tickets-link-calls.md)
@@ -160,6 +160,7 @@ Written by `scripts/journal-index`.
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
 - [Cells behind a picture left without a question](cells-behind-a-picture.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
+- [The chat's history was not encrypted](chat-is-not-encrypted.md)
 - [The chat said that the hosts keep a file whose first parts it had erased there](chat-says-hosts-keep-an-erased-file.md)
 - [The chat gave words to people for whom they were not meant](chat-sends-to-the-wrong-people.md)
 - [Two texts changed places in a history](chat-texts-change-places.md)
@@ -177,6 +178,7 @@ Written by `scripts/journal-index`.
 - [Cleaning a PDF made a name in white letters readable](cleaning-shows-white-letters.md)
 - [When the whole network's time goes back, an address is lost for a minute](clocks-go-back.md)
 - [Routers from one image counted as one, so a repeated ack erased the other's answer](cloned-routers-share-their-labels.md)
+- [The last host of a closed group says that all is well](closed-group-looks-healthy.md)
 - [A waiting frame kept its closed tunnel and link in memory](closed-hops-in-memory.md)
 - [A closed destination could build tunnels for ever](closed-pool-builds.md)
 - [Another user who knew a long SAM ID could send datagrams from it](closed-socket-sends-as-a-session.md)
@@ -205,12 +207,14 @@ Written by `scripts/journal-index`.
 - [Damage beside an item, in a host's database, went unnoticed](damaged-rows-unnoticed.md)
 - [A mailbox stayed offline after its damaged spool had been replaced](damaged-spool-is-not-watched.md)
 - [One flipped bit kept a host from listing or from catching up, or erased a sound letter](damaged-tombstone-stops-host.md)
+- [Without a home, data goes to `./?/.local`](data-goes-to-a-folder-named-question-mark.md)
 - [A datagram was lost, with no fault, if it met the end of its idle stream](datagram-lost-to-idle-close.md)
 - [A datagram was lost, with no fault, if both sides spoke after a silence](datagram-lost-when-peer-leaves-stream.md)
 - [Datagrams did not arrive in order](datagram-order.md)
 - [Datagrams did not reach a restarted destination for 52 s](datagrams-miss-a-restarted-peer.md)
 - [A renewal under a date far ahead hid stored mail from its source](date-ahead-forgets-retention.md)
 - [A bridge that passed nothing on kept a router from a good one](dead-bridge-outruns-the-good-one.md)
+- [Dead cards were blamed on a firewall](dead-cards-are-blamed-on-a-firewall.md)
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
@@ -246,6 +250,7 @@ Written by `scripts/journal-index`.
 - [After a downgrade the hosts erased their roster, and a tip was sealed to a removed journalist alone](downgrade-erases-roster.md)
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
+- [`/file` did not find a file that was dragged onto the terminal](dragged-file-is-not-found.md)
 - [A replaced host said "erase its disk" while it had the only copy of a tip's files](drained-host-has-the-only-files.md)
 - [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
 - [After a loss of several letters, a drop's stream was shown out of order](drop-is-reordered-after-a-loss.md)
@@ -283,6 +288,7 @@ Written by `scripts/journal-index`.
 - [A key that could not be deleted made a mailbox confirm a new message and drop it](expired-key-swallows-mail.md)
 - [`publish` blamed the steps of a move for a roster that had expired](expired-roster-blamed-on-its-steps.md)
 - [An erased tip came back under one wrong clock](expired-tip-comes-back.md)
+- [`keys export` in a script writes the key unencrypted, in silence](export-writes-a-bare-key.md)
 - [A backup that failed replaced a damaged key chain, and nobody was told](failed-backup-hides-new-chain.md)
 - [A backup that failed left a copy of the desk](failed-backup-leaves-draft.md)
 - [A failed `keys export` left an empty file, which blocked the next try](failed-export-blocks-retry.md)
@@ -307,6 +313,7 @@ Written by `scripts/journal-index`.
 - [A desk is warned of a loss when one host is replaced and one then gets a new disk](false-warning-after-removal-and-new-disk.md)
 - [A desk was warned of a loss when one host was replaced and one then restarted](false-warning-after-removal-and-restart.md)
 - [Sources were warned of a loss when hosts had restarted one at a time, or not at all](false-warning-to-sources.md)
+- [A break that a fast clock has dated moves on with each host that catches up](fast-clock-moves-a-break.md)
 - [Duplicated hosts confirmed the removal of a journalist, who could then read new tips](fenced-host-confirms-a-removal.md)
 - [A popular address can have too few cache nodes](few-cache-nodes.md)
 - [Among three to five relays, a hop refused builds with most of its room free](few-relays-refuse-with-room-to-spare.md)
@@ -458,6 +465,7 @@ Written by `scripts/journal-index`.
 - [Shorter messages could keep a long one waiting until it was refused](long-message-passed-for-ever.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
+- [A `lookup` can get `timeout` a moment after it was asked](lookup-times-out-early.md)
 - [A peer could use up a destination's lookups](lookups-used-up.md)
 - [A desk is not warned when a tip is lost that a removed host had confirmed unawares](loss-beside-a-removed-host.md)
 - [A disk that was lost between two receipts could lose a tip with no warning](loss-between-receipts.md)
@@ -484,6 +492,7 @@ Written by `scripts/journal-index`.
 - [A peer that confirmed nothing stopped all of a destination's answers](memory-for-sending.md)
 - [A desk that had only its mended vault was taken for no desk](mended-vault-taken-for-no-desk.md)
 - [A message to a drop and its resend could each be erased as a repeat of the other](message-and-resend-erase-each-other.md)
+- [After a mistyped invitation the page forgot the bridge, and connected directly](mistyped-invitation-drops-the-bridge.md)
 - [A session init could name two prekeys](mixed-prekey-ids.md)
 - [Another router's compaction could erase old mail as it moved](move-falls-below-the-floor.md)
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
@@ -549,13 +558,16 @@ Written by `scripts/journal-index`.
 - [On machines whose cores stay full, some outcomes came after 60 s](outcomes-late-on-full-cores.md)
 - [A desk did not warn when it failed to fetch an overdue tip's files](overdue-files-fail-in-silence.md)
 - [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
+- [An overwritten value stays in SQLite's journal, and a check drops SQLite's locks](overwritten-values-stay-in-the-journal.md)
 - [A router took its own answers for proof that its line worked](own-answers-hide-a-dead-line.md)
+- [Packaged documents have dead links, and no list of licences](packages-have-dead-links.md)
 - [An unconfirmed tip that a journalist had deleted could not be sent again](page-cannot-resend-a-deleted-tip.md)
 - [A web page in a Windows encoding lost its minus signs, its currencies or all its words](page-loses-its-signs.md)
 - ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
 - [A web page's hidden or struck words arrived as plain ones](page-style-hides-words.md)
 - [`newsroom page` printed an invitation to removed hosts](page-with-old-invitation.md)
 - [The pages left people stuck, or told them the wrong thing](pages-left-people-stuck.md)
+- [The pages lost typed text, and kept what was no longer true](pages-lose-typed-text.md)
 - [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
 - [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
 - [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
@@ -567,6 +579,7 @@ Written by `scripts/journal-index`.
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
 - [A PDF form's ticked box arrived blank, and its password in the clear](pdf-form-loses-its-ticks.md)
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
+- [A source could send their phrase as a message, unwarned](phrase-is-sent-as-a-message.md)
 - [`ping` failed while every slot stood aside](ping-fails-while-a-server-is-down.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
@@ -585,6 +598,7 @@ Written by `scripts/journal-index`.
 - [`publish` gave a removal to hosts that could not vouch for their roster](publish-through-stale-hosts.md)
 - [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](publish.md)
 - [A flood could end streams by pulsing the price of a place](pulsed-price.md)
+- [The invitation's QR code was blank on a Persian computer](qr-code-is-blank-in-persian.md)
 - [Two commands that waited out the same visit began together](queued-visits-start-together.md)
 - [A minority that answered first set the clock for a moment](quick-liars-set-the-clock.md)
 - [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
@@ -616,6 +630,7 @@ Written by `scripts/journal-index`.
 - [At hosts with no room for a pin, a message and its resend still erased each other](refused-pin-loses-a-message.md)
 - [A refused pin, and then an ack at another run, erased both copies of a message](refused-pin-then-ack-elsewhere.md)
 - [A refused renewal had signed the release of unfetched tips](refused-renew-releases-tips.md)
+- [systemd restarts a router whose settings were refused, every two seconds](refused-settings-are-retried-for-ever.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
 - [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
 - [After a release, sources of bac96f4a saw no later removal](release-hides-removals-from-old-sources.md)
@@ -669,6 +684,7 @@ Written by `scripts/journal-index`.
 - [A revoked token's drop could not be emptied](revoked-drop-cannot-be-emptied.md)
 - [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
+- [Commands that hold keys can dump core](routers-can-dump-core.md)
 - [The mail of two runs changed places if the network's time went back](runs-swap-when-time-goes-back.md)
 - [Salvage kept nothing of an earlier release's mail file](salvage-empties-old-mailbox.md)
 - [A host that found damage after a crash kept a batch that may have been late](salvage-keeps-a-late-batch.md)
@@ -683,11 +699,13 @@ Written by `scripts/journal-index`.
 - [SAM called a name unknown when the lookup had only failed](sam-denies-on-timeout.md)
 - [SAM said OK to access control, and then served anyone](sam-ignored-access-control.md)
 - [A SAM datagram session with an IPv6 host stopped the router](sam-ipv6-host.md)
+- [SAM publishes a session that asked not to be](sam-publishes-against-its-option.md)
 - [A SAM client that was run again destroyed what its last run had written](sam-session-cuts-its-predecessor.md)
 - [A mailbox stayed offline if its backup had the size of the damaged file](same-size-backup-stays-offline.md)
 - [In a saved transcript, a source's text can pose as a colleague's reply](saved-text-poses-as-a-reply.md)
 - [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
 - [A screenshot on a PDF's page lost its detail](screenshot-in-pdf-is-blurred.md)
+- [A relay cannot be dialled at its machine's second address](second-address-does-not-answer.md)
 - [A second browser or profile made an upload fail](second-browser-fails-upload.md)
 - [Deleting a thread a second time warns that the hosts may keep what this desk has erased](second-deletion-warns.md)
 - [A second founding hid the loss of every disk](second-founding-hides-a-loss.md)
@@ -743,6 +761,8 @@ Written by `scripts/journal-index`.
 - [Small holes that a peer could use](small-holes.md)
 - [Six small faults that testers had only read](small-leads-of-the-clients.md)
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
+- [Where long packets vanish, a failed message is blamed on the peer](small-mtu-is-blamed-on-the-peer.md)
+- [The UDP socket does not notice a capped buffer, or a card that refuses runs](socket-ignores-what-the-kernel-says.md)
 - [SOCKS and `browse` ignored an invitation that its site had not signed](socks-ignores-a-forged-invitation.md)
 - [A source dialled every floodfill, the newsroom's own host too](source-dials-floodfills.md)
 - [A source was told to try again for a reply's file that no host had](source-not-told-of-lost-files.md)

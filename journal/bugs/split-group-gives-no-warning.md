@@ -1,7 +1,7 @@
 # After a double fault, a superseded machine can split the group without a warning
 
     Findings: K36, C1
-    Status: open
+    Status: no fix is possible
     Test: StoreSearchTest.aReaderOfTwoMachinesThatHaveNotHeardOfTheirTwinsIsWarned (expected to fail), whenItsHalvesHaveMetAReaderIsToldOfABreakSinceTheOlderOneConfirmed
     Found by: a model reading the documents, at bac96f4a
 
@@ -59,3 +59,5 @@ Now an ousted machine that has served on, unaware, signs a `Farewell` with the t
 | Unsigned, passed on by the third host | That host could make one up for each of the others |
 
 Nobody is told if the old machines are switched off before they hear, since nothing of the split is left anywhere. A successor also ignores the farewell of a machine that was replaced as seized.
+
+**A second reader of the four steps, a model that wrote none of them, agrees.** The one way out is to forbid step 2, so that a group which has really lost two machines stays closed for ever, with the third disk's mail in it. That is a certain loss in place of a possible one.

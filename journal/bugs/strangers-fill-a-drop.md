@@ -1,7 +1,7 @@
 # Strangers who pay can fill their part of a drop
 
     Findings: K49
-    Status: open
+    Status: no fix is possible
     Test: DropStoriesTest.strangersPayMoreUntilTheirRoomIsFullAndLeaveThatOfCorrespondentsAndOtherDrops, StreamServerTest
     Found by: a model reading the documents and the journal, at bac96f4a
 
@@ -21,3 +21,5 @@ At a mail host no honest stranger has so long a response, and a newsroom's host 
 `aReaderWhoHasAlwaysAcknowledgedDoesNotWaitBehindCallersWhoNeverDo` had a reader who showed no token, and gave it 4 s. Preferring such a caller cures nothing, since an attacker can acknowledge once too. `aTenantDoesNotWaitBehindStrangersWhoNeverAcknowledge` has the same strangers, and allows no wait.
 
 **What stays** is the filling, by the three steps above. The sender is told `peer_full` and `not_delivered`, so no mail is lost.
+
+**A second reader of the three steps, a model that wrote none of them, agrees.** Any test that an honest stranger passes without being known, an attacker passes too.

@@ -1,7 +1,7 @@
 # With consent, a tip is sealed on one host's word, even to a journalist who has left
 
     Findings: K21, K70
-    Status: open
+    Status: no fix is possible
     Test: FewHostsTest.noTipIsSealedToAJournalistWhoseRemovalWasConfirmed (expected to fail); verify/harness/run newsroom --only two_hosts_one_down_one_restarted,a_source_consents_to_an_old_roster
 
 T57 and T33 are broken, [by a decision](../decisions/writing-to-one-host.md). Both showed at 8aa87bd4, with seed 52103.
@@ -52,3 +52,5 @@ since two restarted hosts with old disks also take a provisional tip. A lone hos
 and a source who cannot come back has then lost the tip for certain. The leak needs a removal, an old disk, a second host that is out, and a host that helps the former journalist.
 
 **What the product says.** Before the box that gives consent: "It could name someone who has left, and a server in the wrong hands could give that person your message. If that would put you in danger, come back later."
+
+**A second reader of this proof, a model that wrote none of it, agrees,** with one qualification. It shows that no design which *sends* avoids the risk. Not sending avoids it, and is the default. So this is a lasting limit of sending by consent, and not of the product's defaults.

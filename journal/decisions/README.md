@@ -7,6 +7,7 @@ Written by `scripts/journal-index`.
 - [A transfer's first seconds](a-transfers-first-seconds.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
+- [What a bridge tells its operator](bridge-status.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
 - [A busy relay: fewer passes of the cipher, and runs for the kernel](busy-relay.md)
 - [Capacity counts for more only where a liar gains no end](capacity-weights.md)
@@ -25,6 +26,7 @@ Written by `scripts/journal-index`.
 - [Not waking for acks and keepalives](deferrable-packets.md)
 - [How a drop resumes, and what that leaves behind](drop-resuming.md)
 - [Drops: mail for someone whose router is off](drops.md)
+- [Encrypting the chat's file](encrypting-the-chat.md)
 - [Erasing mail only by acks](erasing-only-by-acks.md)
 - [Fail-stop: a router that meets a bug exits](fail-stop.md)
 - [Transfers at the speed of the line](fast-transfers.md)
