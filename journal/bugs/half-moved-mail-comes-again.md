@@ -1,7 +1,7 @@
 # Mail that full hosts kept from a refused move can come again at another router
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: MailboxStoriesTest.norAtAnotherRouter
     Found by: MailSearchTest, seed 185000, at ab84fad5
 
@@ -13,3 +13,5 @@ The hosts' disks fill half way through a move, so that they cannot even erase wh
 
 **A second model, reading it at ca2a24cd, agrees that the second router must show that part.** But the first knows that its move was not taken back. It could note that in its file, keep trying, and confirm no ack of that mail until the hosts have erased it.
 That costs a reader time only while the hosts can write nothing, and is left to try.
+
+**Fixed** by [mail as facts](../decisions/mail-as-facts.md). Readers ignore what a move has uploaded until its mark exists, and the file is frozen before that. If the first router loses its disk before the mark, the mail is lost as any mail with one copy is: the `open` has not succeeded.

@@ -1,8 +1,8 @@
 # A few stories of hosted mail show an acknowledged message again
 
     Findings: new
-    Status: open
-    Test: scripts/store-search --mail 506298 1, at 4498513b
+    Status: fixed
+    Test: MailSearchTest.wholeStoriesThatOnceFailed, DropStoriesTest.aFailedLetterThatOnlyOneHostHasRoomForIsCoveredByAnAckThatCannotFindIt
     Found by: MailSearchTest, at aad158ec
 
 Of about 14,400 new seeds, in six ranges from 440000, two failed. Neither lost anything.
@@ -14,3 +14,5 @@ It has passed since [another cure was undone](lone-letter-escapes-its-ack.md), p
 At c02f672f, `scripts/store-search --mail 500000 20000` lost nothing. Seeds 506298 and 519263 showed a message after its ack. Neither has been traced, so they may have other causes.
 
 Both pass since hosts begin to catch up with one more request, which only shifts their timing. So no test shows the bug now, though its cause is untouched.
+
+**Traced, and fixed** by [mail as facts](../decisions/mail-as-facts.md). In both seeds an ack erased a parcel with its note. A reader still had the parcel, from one host or from memory, and missed the erasure, which was the ack's only trace. The ack is now a record of its own, which outlives the letter. The seeds tell other stories on the new code, so the evidence is [the search](../measurements/mail-search-on-facts.md).

@@ -1,8 +1,8 @@
 # A hostile host beside a full one hides a drop's confirmed letter
 
     Findings: new
-    Status: open
-    Test: DropStoriesTest.aLiarBesideAFullHostCannotHideAConfirmedLetter, notEvenFromOneReader (expected to fail)
+    Status: fixed
+    Test: DropStoriesTest.aLiarBesideAFullHostCannotHideAConfirmedLetter, notEvenFromOneReader
     Found by: a model reading the fixes to mail, at 1789d1f4
 
 **How it shows.** In the simulator, an honest host and a liar sign for a letter, and the third host's disk is full. The sender is told `stored`. The liar then denies the letter, and refuses it.
@@ -13,3 +13,5 @@ None of ten readers was shown it, or told that a letter was lacking. With the ma
 **That cure is undone,** since the repeat is the lesser harm. Some readers are shown the letter again, but not all.
 
 **Left to try.** A scan must also wait for the third host while one is full.
+
+**Fixed** by [mail as facts](../decisions/mail-as-facts.md). A reader follows all three hosts' logs, and shows a letter that only one has.
