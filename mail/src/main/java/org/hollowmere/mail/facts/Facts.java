@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * and on which listings began after each ack was met, but not on their order. It is for one thread at a time.
  */
 final class Facts {
+    /** For one message. A stream may have millions, and later ones could at most save a listing. */
+    private static final int MAX_ACKS_WEIGHED = 8;
+
     /**
      * One entry of a pick.
      *
@@ -265,6 +268,7 @@ final class Facts {
 
     private Standing standingOf(MessageName name, long sentAt, Reach reach) {
         Standing best = Standing.UNREAD;
+        int left = MAX_ACKS_WEIGHED;
         for (MetAck ack : acks.from(name.stream(), name.seq())) {
             boolean isOwn = ack.entry.seq() == name.seq();
             if (!isOwn && reach == Reach.ONLY_EXACT) break;
@@ -274,8 +278,7 @@ final class Facts {
             boolean isCertain = ack.entry.label() == 0 && (isExact || reach == Reach.ANY);
             if (isCertain || ack.metAt < heardAllAt) return Standing.PROVEN;
             best = best.or(ack.metAt < heardTwoAt ? Standing.HIDDEN : Standing.UNCHECKED);
-            // Later acks could hardly tell more, and a stream may have millions.
-            if (!isOwn && ack.entry.label() == 0) break;
+            if (--left == 0) break;
         }
         return best;
     }

@@ -125,7 +125,8 @@ final class MovedMail implements AutoCloseable {
     /** Whether this move brings that parcel's last message. */
     boolean isMoving(Parcel parcel) {
         long[] row = movingRowOf(parcel);
-        return !rows.between(row, new long[] {row[0], row[1], row[2], Long.MAX_VALUE}, 1).isEmpty();
+        return !rows.between(row, new long[] {row[0], row[1], row[2], Long.MAX_VALUE}, 1)
+                .isEmpty();
     }
 
     /** Of what has been moving since the last call. They are shorter than that mail. */

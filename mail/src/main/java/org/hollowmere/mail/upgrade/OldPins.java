@@ -107,7 +107,8 @@ final class OldPins {
             if (key == null) continue;
             add(letter.position(), part.seq(), key);
             tables.update("UPDATE copies SET stream = ?3" + WHERE, letter.position(), part.seq(), letter.stream());
-            // A move of this release may have come first. Its file's readers were shown its copies, as if they had the lowest pin.
+            // A move of this release may have come first. Its file's readers were shown its copies, as if they had the
+            // lowest pin.
             if (letter.position().isMoved())
                 tables.update("UPDATE copies SET rank = x'00'" + WHERE, letter.position(), part.seq());
         }
