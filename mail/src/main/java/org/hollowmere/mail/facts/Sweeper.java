@@ -53,9 +53,12 @@ public final class Sweeper {
     /** Does all that is due. Returns whether it has erased a letter. */
     public boolean sweep(boolean asksThirdHost) throws StorageFailure {
         boolean hasErased = sweepDue();
-        if (!asksThirdHost || !awaitsThirdHost() || !ledger.list(true)) return hasErased;
-        ledger.change(facts -> facts.inventory().resumeDeferred());
-        return sweepDue() || hasErased;
+        // Its own acks, and others that come meanwhile, need another listing.
+        for (boolean goesOn = asksThirdHost; goesOn && awaitsThirdHost() && ledger.list(true); hasErased |= goesOn) {
+            ledger.change(facts -> facts.inventory().resumeDeferred());
+            goesOn = sweepDue();
+        }
+        return hasErased;
     }
 
     /** Lets the store forget what is old. It needs all three hosts, and passes no stored letter, nor an ack whose keys are not done. */
