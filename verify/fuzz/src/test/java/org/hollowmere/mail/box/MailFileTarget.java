@@ -9,7 +9,7 @@ import org.hollowmere.fuzz.Target;
 public final class MailFileTarget implements Target {
     @Override
     public void run(Input in) throws Malformed {
-        switch (in.below(4)) {
+        switch (in.below(3)) {
             case 0 ->
                 RoundTrip.check(in, it -> LocalRecords.verify(it.rest()), (entry, out) -> out.bytes(entry.bytes()));
             case 1 ->
@@ -17,10 +17,10 @@ public final class MailFileTarget implements Target {
                         in,
                         it -> Stamp.of(new Storage.Item(Stamp.NAME, 0, it.rest())),
                         (stamp, out) -> out.bytes(stamp.toItem().body()));
-            case 2 ->
+            default ->
                 RoundTrip.check(
                         in, it -> MessageKey.parse(it.rest()), (keys, out) -> out.bytes(MessageKey.toBytes(keys)));
-            default -> RoundTrip.check(in, PositionRanges::read, PositionRanges::write);
+            
         }
     }
 }

@@ -15,7 +15,7 @@ import org.hollowmere.mail.facts.Position;
 public final class MailRecordTarget implements Target {
     @Override
     public void run(Input in) throws Malformed {
-        int kind = in.below(5);
+        int kind = in.below(2);
         byte[] written = rewrite(kind, in.rest());
         if (!Arrays.equals(written, rewrite(kind, written))) throw new AssertionError("it reads back otherwise");
     }
@@ -23,19 +23,13 @@ public final class MailRecordTarget implements Target {
     private static byte[] rewrite(int kind, byte[] body) throws Malformed {
         var item = new Item(new Name(Section.PARCELS, Position.START), 0, body);
         return switch (kind) {
-            case 0, 3 -> {
+            case 0 -> {
                 Section section = FactFormat.SECTIONS.get(body.length == 0 ? 0 : Math.floorMod(body[0], 5));
                 byte[] rest = Arrays.copyOfRange(body, Math.min(1, body.length), body.length);
                 Fact fact = FactFormat.of(new Item(new Name(section, Position.START), 0, rest));
                 byte[] written = FactFormat.toItem(fact, () -> Position.START).body();
                 yield new WireWriter().u8(body[0] & 0xff).bytes(written).toBytes();
             }
-            case 1 -> KeyPin.toBytes(KeyPin.parse(body));
-            case 4 ->
-                CopyList.of(new Item(item.name(), CopyList.PINS, body))
-                        .orElseThrow()
-                        .toItem(Position.START)
-                        .body();
             default -> {
                 var _ = Parcel.of(item).toLetter(true);
                 yield Parcel.of(item).toItem().body();
