@@ -20,7 +20,6 @@ public final class MailFileTarget implements Target {
             default ->
                 RoundTrip.check(
                         in, it -> MessageKey.parse(it.rest()), (keys, out) -> out.bytes(MessageKey.toBytes(keys)));
-            
         }
     }
 }
