@@ -128,8 +128,6 @@ public final class Mailbox implements Destination.Listener {
         readerCameAt = Math.max(readerCameAt + 1, loop.clock().now());
         cursor = new MailboxCursor(reader, loop, jobs, store().newPass(readerCameAt), acks, sweeps::request);
         cursor.begin();
-
-        if (!sleep.isEnabled() && !plan.publishes()) cursor.keepLookingForTwin();
         return cursor;
     }
 

@@ -22,9 +22,6 @@ public final class MailboxCursor {
         void onSettled(@Nullable Exception failure);
     }
 
-    /** As often as a drop is polled. */
-    private static final long LOOK_FOR_TWIN_MILLIS = 300_000;
-
     /** While letters wait for one that is missing, it asks for that after the first of these, and then ever more seldom. */
     private static final long ASK_AGAIN_MILLIS = 2_000;
 
@@ -36,7 +33,6 @@ public final class MailboxCursor {
     private final MailLoop loop;
     private final Timer retry;
     private final Timer askAgain;
-    private final Timer nextLook;
     private final StorageJobs jobs;
     private final MailStore.Pass pass;
     private final AckQueue acks;
@@ -76,10 +72,6 @@ public final class MailboxCursor {
             pass.reading().askAgain();
             onNews();
         });
-        nextLook = loop.timers().timer(() -> {
-            poll();
-            keepLookingForTwin();
-        });
     }
 
     /** Shows more messages, if there are any and the reader wants them. */
@@ -113,11 +105,6 @@ public final class MailboxCursor {
     /** Before the reader opens a stream under a label of its own. False if stored mail has come under it. */
     public boolean takeLabel(String label) {
         return pass.reading().labels().open(label);
-    }
-
-    /** For a mailbox that nothing else would tell of another router's mail. */
-    void keepLookingForTwin() {
-        if (!jobs.isStopped()) nextLook.after(LOOK_FOR_TWIN_MILLIS);
     }
 
     /** Asks the hosts for all that has come since, from any router. */
@@ -156,7 +143,6 @@ public final class MailboxCursor {
         if (ended) return;
         ended = true;
         askAgain.cancel();
-        nextLook.cancel();
         fetched.clear();
         pass.reading().stop();
         acks.afterPending(pass::close);

@@ -88,6 +88,13 @@ class HostedStorageTest {
             }
         }
 
+        List<Long> acks() {
+            return facts.stream()
+                    .flatMap(it -> ((Fact.Ack) it).entries().stream())
+                    .map(Fact.Ack.Entry::seq)
+                    .toList();
+        }
+
         Finding find(Position letter) throws StorageFailure {
             return mail.find(List.of(letter)).get(letter);
         }
@@ -112,7 +119,7 @@ class HostedStorageTest {
             }
 
             var next = new Run(world);
-            assertThat(next.facts).hasSize(5).containsOnly(ACK);
+            assertThat(next.acks()).hasSize(5);
             assertThat(next.letters()).hasSize(6);
         });
     }
@@ -130,10 +137,59 @@ class HostedStorageTest {
             other.mail.write(List.of(ACK));
             assertThat(run.mail.list(true, run.facts::add)).isFalse();
 
-            assertThat(run.facts).hasSize(1501);
+            assertThat(run.acks()).hasSize(1502); // The last two share a record.
             assertThat(run.mail.oldestLetter()).isEmpty();
             world.hosts.getFirst().machine.kill();
             assertThatThrownBy(() -> run.mail.list(false, run.facts::add)).isInstanceOf(StorageFailure.class);
+        });
+    }
+
+    @Test
+    void acksShareRecordsAndOneThatHasFailedIsNotWrittenLater() throws Exception {
+        World.run(Seeds.of(10), world -> {
+            var run = new Run(world);
+            for (long seq = 0; seq < 100; seq++) {
+                List<Fact> ack = List.of(new Fact.Ack(List.of(new Fact.Ack.Entry(1, seq, 0, true, 0))));
+                if (seq != 50) {
+                    run.mail.write(ack);
+                    continue;
+                }
+                world.hosts.forEach(it -> it.machine.disk().setFreeSpace(0));
+                assertThatThrownBy(() -> run.mail.write(ack)).isInstanceOf(StorageFailure.class);
+                world.hosts.forEach(it -> it.machine.disk().setFreeSpace(1L << 40));
+            }
+            world.sleep(60);
+
+            var next = new Run(world);
+            assertThat(next.facts).hasSize(4);
+            assertThat(next.acks()).hasSize(99).doesNotHaveDuplicates().doesNotContain(50L);
+        });
+    }
+
+    @Test
+    void aKeyIsNotAddedToARecordThatAnotherRouterHasErased() throws Exception {
+        World.run(Seeds.of(11), world -> {
+            var run = new Run(world);
+            run.mail.write(List.of(new Fact.Done(List.of(new Key(1, 1, 1, false)))));
+            new Run(world).mail.forgetKeys();
+            Fact later = new Fact.Done(List.of(new Key(2, 2, 2, false)));
+
+            run.mail.write(List.of(later));
+
+            assertThat(new Run(world).facts).containsExactly(later);
+        });
+    }
+
+    /** A month of a busy chat. A reader's {@code open} fails after 40 s. */
+    @Test
+    void twentyThousandFactsAreListedInHalfAMinute() throws Exception {
+        World.run(Seeds.of(9), world -> {
+            new Run(world).mail.write(Collections.nCopies(20_000, ACK));
+            world.sleep(120);
+            long began = world.now();
+
+            assertThat(new Run(world).facts).hasSize(20_000);
+            assertThat(world.now() - began).isLessThan(30_000);
         });
     }
 

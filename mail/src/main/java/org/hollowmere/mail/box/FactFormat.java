@@ -101,6 +101,12 @@ public final class FactFormat {
         };
     }
 
+    /** Of two acks, or two lists of keys that are done: the next version of the first, with the entries of both. */
+    public static Item join(Item first, Item second) {
+        var body = new WireWriter().bytes(first.body()).bytes(second.body(), 1, second.body().length - 1);
+        return new Item(first.name(), first.version() + 1, body.toBytes());
+    }
+
     /** Two routers that find the same fact write one record. It keeps its letter's age, and its letter's move. */
     private static Item byContent(Section section, Position letter, byte[] body) {
         long hash = Bytes.i64(Suite.hash("mail fact", body), 0);

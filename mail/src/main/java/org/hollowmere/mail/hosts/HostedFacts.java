@@ -31,6 +31,7 @@ import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.record.Tag;
@@ -38,6 +39,14 @@ import org.hollowmere.store.record.Tag;
 /** A mailbox's facts and its ballot at its hosts, for one run. It does what {@link FactStore} says of them. */
 final class HostedFacts {
     static final long ACKS_BEHIND_SECONDS = Duration.ofDays(8).toSeconds();
+
+    /** A reader begins by listing all facts, so these share records. Each version adds to the last. */
+    private static final Set<Section> EXTENSIBLE = Set.of(Section.ACKS, Section.DONE);
+
+    private static final int SHARED_BYTES = 1 << 10;
+
+    /** A record is extended for so long. It is dated at the end of that, so no floor passes one of its facts early. */
+    private static final long SHARED_SECONDS = 3600;
 
     private final HostedRecords records;
     private final HostCalls hosts;
@@ -54,6 +63,9 @@ final class HostedFacts {
 
     /** The facts of each move that is not known to have ended. The hosts' quota bounds them. */
     private final Map<Position, List<Fact>> hidden = new HashMap<>();
+
+    /** The last confirmed record of such a section, unless a write has taken it. */
+    private final Map<Section, Item> extensible = new ConcurrentHashMap<>();
 
     private final Set<Position> marks = ConcurrentHashMap.newKeySet();
 
@@ -141,23 +153,49 @@ final class HostedFacts {
     long write(List<Fact> facts) throws StorageFailure {
         long now = hosts.networkTime() / 1000;
         long ballot = 0;
-        var entries = new ArrayList<Entry>();
+        var items = new ArrayList<Item>();
         for (Fact fact : facts) {
             if (fact instanceof Fact.Pick pick) ballot = Math.max(ballot, pick.ballot());
-            entries.add(seal(fact, now));
+            items.add(extended(toItem(fact, now), now));
         }
+        List<Entry> entries = items.stream().map(records.sealer::seal).toList();
         long highest = ballot;
-        if (ballot == 0) records.put(entries);
-        else
+        if (ballot > 0) {
             for (List<Entry> some : HostedRecords.batches(entries))
                 highest = Math.max(highest, writeUnder(ballot, some));
+        } else {
+            Set<RecordId> erased = records.put(entries);
+            // Another router has deleted the mailbox, and so the record that was to be extended.
+            if (items.stream().anyMatch(it -> isExtension(it) && erased.contains(records.sealer.id(it.name()))))
+                records.put(facts.stream().map(it -> seal(it, now)).toList());
+            if (!erased.isEmpty()) return 0;
+        }
         entries.forEach(it -> known.add(it.id(), it.version()));
+        for (Item item : items)
+            if (EXTENSIBLE.contains(item.name().section()))
+                extensible.put(item.name().section(), item);
         return highest;
     }
 
     Entry seal(Fact fact, long seconds) {
-        return records.sealer.seal(
-                FactFormat.toItem(fact, () -> new Position(seconds, writer, count.incrementAndGet())));
+        return records.sealer.seal(toItem(fact, seconds));
+    }
+
+    private Item toItem(Fact fact, long now) {
+        return FactFormat.toItem(fact, () -> new Position(now + SHARED_SECONDS, writer, count.incrementAndGet()));
+    }
+
+    private static boolean isExtension(Item item) {
+        return EXTENSIBLE.contains(item.name().section()) && item.version() > 0;
+    }
+
+    /** A write that fails does not give the record back, so no later one carries its facts, or has its version. */
+    private Item extended(Item fact, long now) {
+        Item last = extensible.remove(fact.name().section());
+        boolean fits = last != null
+                && now <= last.name().position().began()
+                && last.body().length + fact.body().length <= SHARED_BYTES;
+        return last != null && fits ? FactFormat.join(last, fact) : fact;
     }
 
     private Quorum start(FactStore.Sink sink) throws StorageFailure {

@@ -46,7 +46,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     /** Of the letters that wait for a reader who lags. It must then scan for them. */
     private static final int MAX_FRESH_BYTES = 2 << 20;
 
-    /** For so long another router's write may still be on its way. */
+    /** For so long an earlier run's write may still be on its way. */
     private static final Duration UNSETTLED = Duration.ofSeconds(70);
 
     private static final Duration AUDIT_WHILE_UNSETTLED = Duration.ofSeconds(5);
@@ -185,9 +185,9 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     private final Signal changed = new Signal();
     private @Nullable StorageFailure failure;
     private volatile @Nullable DropWatch watch;
-    private long polledAt = Platform.current().nanoTime();
-    private long auditedAt = polledAt;
-    private long doubtedAt = polledAt;
+    private final long beganAt = Platform.current().nanoTime();
+    private long auditedAt = beganAt;
+    private long doubtedAt = beganAt;
     private boolean isClosed;
     private volatile Runnable onNews = () -> {};
     private volatile boolean hasHeardAll;
@@ -238,7 +238,6 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     @Override
     public synchronized void poll() {
         poll.isDue = true;
-        polledAt = Platform.current().nanoTime();
         if (watch != null) letters.drop.doubtRegistration();
         changed.raise();
     }
@@ -308,7 +307,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     @Override
     public synchronized boolean onTick() {
-        Duration period = !Futures.hasPassed(UNSETTLED, polledAt)
+        Duration period = !Futures.hasPassed(UNSETTLED, beganAt)
                 ? AUDIT_WHILE_UNSETTLED
                 : hasHeardAll ? AUDIT_PERIOD : AUDIT_WHILE_UNHEARD;
         if (audit.isPending() || !Futures.hasPassed(period, auditedAt)) return false;

@@ -1,8 +1,10 @@
 package org.hollowmere.mail.hosts;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Records;
@@ -119,9 +121,17 @@ public final class HostedRecords implements Records {
         return claims > 1 || (claims == 1 && hosts.getHighest(id).isPresent());
     }
 
-    void put(List<Entry> entries) throws StorageFailure {
-        for (List<Entry> some : batches(entries))
-            hosts.confirm(hosts.write(some).took(some));
+    /** Returns the ids of those that some host calls erased. */
+    Set<RecordId> put(List<Entry> entries) throws StorageFailure {
+        var erased = new HashSet<RecordId>();
+        for (List<Entry> some : batches(entries)) {
+            Receipts receipts = hosts.write(some);
+            hosts.confirm(receipts.took(some));
+            for (int i = 0; i < some.size(); i++)
+                if (!receipts.deleted(i).standings().isEmpty())
+                    erased.add(some.get(i).id());
+        }
+        return erased;
     }
 
     Item open(Entry entry) throws StorageFailure {

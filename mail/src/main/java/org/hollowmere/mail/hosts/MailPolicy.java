@@ -19,6 +19,7 @@ import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
@@ -143,6 +144,12 @@ public final class MailPolicy implements Policy {
     public boolean mayUseReserve(Entry entry) {
         if (entry.bytes().length == Revocation.SIZE) return true;
         return DropFormat.isOfDrop(entry.bytes()) ? entry.kind() == DropFormat.ERASURE : !MailFormat.isMail(entry);
+    }
+
+    /** A reader begins by listing a month of facts. */
+    @Override
+    public int linesPerPage() {
+        return Response.MAX_LINES;
     }
 
     @Override

@@ -59,6 +59,11 @@ public interface Policy extends Format {
      */
     Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean isVouchedFor);
 
+    /** Of the lines in one page of a client's listing. Many short records need more, at up to 8,192. */
+    default int linesPerPage() {
+        return Entry.MAX_BATCH;
+    }
+
     /**
      * Checks that another host's record has cost what every record must, such as a least proof of work. As with {@link
      * #verify}, the result must depend on nothing else: a host that gives a record which fails is not caught up from.

@@ -125,7 +125,7 @@ final class Answers {
                         ? Overdue.NONE
                         : Overdue.by(parts.network().today().network(), policy);
                 int salt = (allowed.equals(selection) ? 0 : 2) + (hidden.kinds().isEmpty() ? 0 : 4);
-                yield reads.list(allowed, hidden, after, Entry.MAX_BATCH, salt);
+                yield reads.list(allowed, hidden, after, policy.linesPerPage(), salt);
             }
             case Request.Scan scan ->
                 policy.mayList(
