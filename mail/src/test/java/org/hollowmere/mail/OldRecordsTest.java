@@ -127,7 +127,7 @@ class OldRecordsTest {
 
     /** Each change of the file fails so while {@code fails} says so. */
     private static MailStore open(DataDirectory data, StorageFailure.Kind how, BooleanSupplier fails)
-            throws StorageFailure {
+            throws Exception {
         Storage file = OneCopyStorage.open(data.mailFile("box"), Mail.QUOTA, false);
         InvocationHandler handler = (_, method, arguments) -> {
             if (List.of("write", "erase").contains(method.getName()) && fails.getAsBoolean())

@@ -435,8 +435,10 @@ final class MailModel {
         return copy.expiresAt <= now.getAsLong() + CLOCKS_DIFFER_MILLIS;
     }
 
+    /** Whether it has failed, and may be gone though it was shown. An earlier release took failed messages back. */
     private boolean mayBeLone(Copy copy) {
-        return copy.storedUntil == 0 && excuses.contains(Excuse.FULL_DISK);
+        boolean mayBeVoid = copy.mail.showings.stream().anyMatch(it -> it.copy == copy && it.at <= upgradedAt);
+        return copy.storedUntil == 0 && (excuses.contains(Excuse.FULL_DISK) || mayBeVoid);
     }
 
     /** Whether it answers under a label that another stream has had too, or that the mailbox may have forgotten. */

@@ -419,6 +419,29 @@ class MailboxStoriesTest {
         });
     }
 
+    /** The record of the label's use was dated as its letter, so a floor erased it within days of the showing. */
+    @Test
+    void norDoesOneOfAnAnswerThatHadWaitedForWeeks() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(answerAt(first), "old answer", "");
+            first.leave();
+            world.skipDays(40);
+            MailModel.Showing old = first.readAll(token).shown.getFirst();
+            first.ack(old);
+            world.sleep(30);
+            first.machine.kill();
+            new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))
+                    .raiseFloor(world.now());
+            store(answerAt(opened()), "new answer", "");
+
+            opened().ack(old);
+            world.sleep(30);
+
+            assertThat(texts(opened().readAll(token))).containsExactly("new answer");
+        });
+    }
+
     @Test
     void anAckOfAMessageThatItsWriterTookBackCoversThoseBeforeIt() throws Exception {
         tell(() -> {

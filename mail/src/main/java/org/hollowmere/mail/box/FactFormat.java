@@ -56,7 +56,10 @@ public final class FactFormat {
                 Encoding.writeText(out.bytes(label.letter().toBytes()), label.label());
                 out.i64(label.stream()).i64(label.last()).i64(label.at());
                 for (MessageName name : label.after()) write(name, out);
-                yield byContent(Section.LABELS, label.letter(), out.toBytes());
+                // A use must outlast a week of repeated acks, however long its letter had waited.
+                boolean isLater = label.at() / 1000 > label.letter().began();
+                yield byContent(
+                        Section.LABELS, isLater ? new Position(label.at() / 1000, 0, 0) : label.letter(), out.toBytes());
             }
             case Fact.Ack ack -> {
                 for (Fact.Ack.Entry it : ack.entries())
