@@ -247,7 +247,7 @@ final class MailModel {
             record("answered", number, reply, upTo.copy.text);
             if (reply == Reply.DONE) {
                 doneAt = ++clock;
-                for (Showing it : upTo.connection.showingsUpTo(upTo)) {
+                for (Showing it : mayMeanAnotherStream() ? List.<Showing>of() : upTo.connection.showingsUpTo(upTo)) {
                     // One that has gone unacknowledged is replaced by its resend. Its own ack counts while its key
                     // lasts.
                     boolean mayBeReplaced = it.equals(upTo)
@@ -257,11 +257,22 @@ final class MailModel {
                 }
             } else if (reply == Reply.REFUSED) {
                 boolean mayBeAmbiguous = usesOf(upTo.stream) > 1 || excuses.contains(Excuse.LIAR);
-                boolean isAskers = on.equals(upTo.connection)
-                        && questions.stream().anyMatch(it -> it.asker.equals(on) && it.answers.contains(upTo.copy));
-                check(mayBeAmbiguous && !isAskers, "refused", "the ack of " + upTo.copy.text);
+                check(mayBeAmbiguous && !isAskers(), "refused", "the ack of " + upTo.copy.text);
                 acks.remove(this);
             }
+        }
+
+        private boolean isAskers() {
+            return on.equals(upTo.connection)
+                    && questions.stream().anyMatch(it -> it.asker.equals(on) && it.answers.contains(upTo.copy));
+        }
+
+        /** Under a label that is used again: it comes too late, or only one host has had room to record the other use. */
+        private boolean mayMeanAnotherStream() {
+            return usesOf(upTo.stream) > 1
+                    && !isAskers()
+                    && (excuses.contains(Excuse.FULL_DISK)
+                            || now.getAsLong() - upTo.connection.openedAtMillis > KEY_MILLIS);
         }
 
         private void consider(Question question) {

@@ -87,7 +87,8 @@ class MailboxStoriesTest {
             World.Host liar = liar();
             liar.lies = List.of();
             var sender = new Sender(world);
-            MailModel.Copy original = storeByDrop(sender, "key");
+            // A router that sees no pick takes the copy that it has fetched first, which must be the resend.
+            MailModel.Copy original = storeByDrop(sender, isPinnedElsewhere ? 900_000 : 0);
             MailRouter first = opened();
             liar.lies = List.of(LyingHost.Lie.FALSE_RECEIPT);
             Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine);
@@ -516,7 +517,7 @@ class MailboxStoriesTest {
             MailModel.Showing hello = sweeper.readAll(token).shown.getFirst();
             sweeper.leave();
             var sender = new Sender(world);
-            MailModel.Copy original = storeByDrop(sender, "key");
+            MailModel.Copy original = storeByDrop(sender, 0);
             MailRouter twin = opened();
             MailModel.Connection reader = twin.readAll(token);
             MailRouter.Inflow stream = twin.new Inflow(sender.keys.address(Suite.crypto()), false);
@@ -534,6 +535,29 @@ class MailboxStoriesTest {
             world.sleep(60);
 
             assertThat(texts(opened().readAll(token))).containsExactly("resend");
+        });
+    }
+
+    /** It dated what it had learned by its own clock, and so soon took that for old, and forgot it. */
+    @Test
+    void aRouterWhoseOwnClockWasWeeksBehindKeepsWhatItHasLearned() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            store(streamTo(router), "tip", "key");
+            store(streamTo(router), "unread", "");
+            router.ack(router.readAll(token).shown.getFirst());
+            for (int daysBehind : List.of(45, 0)) {
+                world.sleep(30);
+                router.machine.setWallClockError(Duration.ofDays(-daysBehind));
+                world.skipDays(1);
+                store(streamTo(router), "m" + daysBehind, "");
+                router.ack(router.readAll(token).shown.getLast());
+            }
+            world.sleep(30);
+
+            store(streamTo(router), "resend", "key");
+
+            assertThat(texts(router.readAll(token))).containsExactly("unread");
         });
     }
 
@@ -872,10 +896,10 @@ class MailboxStoriesTest {
         return world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
     }
 
-    private MailModel.Copy storeByDrop(Sender sender, String key) throws Exception {
-        MailModel.Copy copy = model.onSent("s/0", new MailModel.Mail(key, world.now()));
+    private MailModel.Copy storeByDrop(Sender sender, int size) throws Exception {
+        MailModel.Copy copy = model.onSent("s/0", new MailModel.Mail("key", world.now()));
         model.onQueued(copy, "s", MailModel.NEVER);
-        assertThat(sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, key))
+        assertThat(sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), size, "key"))
                 .isEqualTo("stored");
         model.onStored(copy, sender.sent.getLast().until);
         return copy;

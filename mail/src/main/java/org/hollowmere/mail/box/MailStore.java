@@ -329,9 +329,7 @@ public final class MailStore implements AutoCloseable {
         if (Math.abs(networkTime - flooredAt) <= FLOOR_EVERY_MILLIS || !(storage.isRemote() || isIndexed)) return;
         flooredAt = networkTime;
         inTurn(sweeps, () -> {
-            // Hosts take no mail below the floor, so two clocks must agree on it.
-            long wallClock = Platform.current().wallClock();
-            sweeper.raiseFloor(storage.isRemote() ? Math.min(networkTime, wallClock) : networkTime);
+            sweeper.raiseFloor(networkTime, storage.isRemote() ? Platform.current().wallClock() : networkTime);
             return true;
         });
     }

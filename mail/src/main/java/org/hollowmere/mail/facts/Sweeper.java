@@ -61,9 +61,14 @@ public final class Sweeper {
         return hasErased;
     }
 
-    /** Lets the store forget what is old. It needs all three hosts, and passes no stored letter, nor an ack whose keys are not done. */
-    public void raiseFloor(long now) throws StorageFailure {
-        listings.put(now / 1000, ledger.think(Facts::beginListing));
+    /**
+     * Lets the store forget what is old. It needs all three hosts, and passes no stored letter, nor an ack whose keys are not done.
+     *
+     * @param otherClock hosts take no mail below the floor, so two clocks must agree on it
+     */
+    public void raiseFloor(long networkTime, long otherClock) throws StorageFailure {
+        long now = Math.min(networkTime, otherClock);
+        listings.put(Math.max(networkTime, otherClock) / 1000, ledger.think(Facts::beginListing));
         if (!ledger.list(true)) return;
         var _ = sweep(true);
         OptionalLong oldest =
