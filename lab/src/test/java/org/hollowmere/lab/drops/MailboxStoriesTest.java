@@ -87,12 +87,16 @@ class MailboxStoriesTest {
             World.Host liar = liar();
             liar.lies = List.of();
             var sender = new Sender(world);
-            // A router that sees no pick takes the copy that it has fetched first, which must be the resend.
-            MailModel.Copy original = storeByDrop(sender, isPinnedElsewhere ? 900_000 : 0);
+            DropAddress drop = new Owner(world, keys, token, false).goAway();
+            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
+            if (!isPinnedElsewhere) storeByDrop(sender, drop, original);
             MailRouter first = opened();
             liar.lies = List.of(LyingHost.Lie.FALSE_RECEIPT);
-            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine);
+            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine && it != sender.machine);
             Runnable mend = world.cut(world.hosts.get(2).machine, it -> it == first.machine);
+            var _ = world.cut(world.hosts.get(2).machine, it -> it == sender.machine);
+            // Another router picks the resend only if the original is withheld from it too.
+            if (isPinnedElsewhere) storeByDrop(sender, drop, original);
             first.grant(1);
             world.sleep(120);
             mend.run();
@@ -517,7 +521,8 @@ class MailboxStoriesTest {
             MailModel.Showing hello = sweeper.readAll(token).shown.getFirst();
             sweeper.leave();
             var sender = new Sender(world);
-            MailModel.Copy original = storeByDrop(sender, 0);
+            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
+            storeByDrop(sender, new Owner(world, keys, token, false).goAway(), original);
             MailRouter twin = opened();
             MailModel.Connection reader = twin.readAll(token);
             MailRouter.Inflow stream = twin.new Inflow(sender.keys.address(Suite.crypto()), false);
@@ -896,13 +901,10 @@ class MailboxStoriesTest {
         return world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
     }
 
-    private MailModel.Copy storeByDrop(Sender sender, int size) throws Exception {
-        MailModel.Copy copy = model.onSent("s/0", new MailModel.Mail("key", world.now()));
+    private void storeByDrop(Sender sender, DropAddress drop, MailModel.Copy copy) throws Exception {
         model.onQueued(copy, "s", MailModel.NEVER);
-        assertThat(sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), size, "key"))
-                .isEqualTo("stored");
+        assertThat(sender.sendAndWait("s", drop, 0, copy.mail.key)).isEqualTo("stored");
         model.onStored(copy, sender.sent.getLast().until);
-        return copy;
     }
 
     private MailRouter withOneCopy() throws Exception {
