@@ -201,11 +201,9 @@ public final class Move {
     private void abandon(Position move) throws StorageFailure {
         note(move, Stage.ABANDONED);
         var held = new ArrayList<Name>();
-        for (long from = 1;
-                from == 1 || held.size() > 0 && held.getLast().position().equals(move.withNumber(from - 1));
-                from += Entry.MAX_BATCH) {
-            held.addAll(hosts.heldAmong(LongStream.range(from, from + Entry.MAX_BATCH)
-                    .mapToObj(number -> new Name(Section.PARCELS, move.withNumber(number)))
+        for (long last = 0; last == 0 || held.contains(parcelOf(move, last)); last += Entry.MAX_BATCH) {
+            held.addAll(hosts.heldAmong(LongStream.rangeClosed(last + 1, last + Entry.MAX_BATCH)
+                    .mapToObj(number -> parcelOf(move, number))
                     .toList()));
         }
         hosts.erase(held.reversed());
@@ -216,6 +214,10 @@ public final class Move {
                         .filter(it -> it.position().withNumber(0).equals(move))
                         .toList()));
         note(move, Stage.ERASED);
+    }
+
+    private static Name parcelOf(Position move, long number) {
+        return new Name(Section.PARCELS, move.withNumber(number));
     }
 
     private void note(Position move, Stage stage) throws StorageFailure {
