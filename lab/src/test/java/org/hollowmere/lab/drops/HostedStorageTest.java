@@ -12,6 +12,8 @@ import java.util.Map;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.mail.box.Parcel;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.FactStore.Finding;
@@ -177,6 +179,30 @@ class HostedStorageTest {
             run.mail.write(List.of(later));
 
             assertThat(new Run(world).facts).containsExactly(later);
+        });
+    }
+
+    /** An earlier release wrote both: a parcel's writer took it back, and another run then relied on it. */
+    @Test
+    void aHostThatStillHasAVoidDoesNotHideAParcelThatWasKept() throws Exception {
+        World.run(Seeds.of(12), world -> {
+            var run = new Run(world);
+            run.store(10);
+            Item parcel = run.mail
+                    .records()
+                    .list(Section.PARCELS, Position.START)
+                    .items()
+                    .getFirst();
+            run.mail.records().write(List.of(new Item(parcel.name(), 1, new byte[0])));
+            world.sleep(10);
+            assertThat(run.find(parcel.name().position())).isEqualTo(Missing.NEVER_STORED);
+            SimMachine behind = world.hosts.getFirst().machine;
+            var _ = world.cut(behind, it -> it != run.machine);
+            behind.disk().setFreeSpace(0);
+            run.mail.records().write(List.of(new Item(parcel.name(), 2, parcel.body())));
+            world.hosts.getLast().machine.setPaused(true);
+
+            assertThat(run.find(parcel.name().position())).isInstanceOf(Finding.Stored.class);
         });
     }
 

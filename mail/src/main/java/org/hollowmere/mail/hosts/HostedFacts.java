@@ -239,7 +239,9 @@ final class HostedFacts {
                 Entry entry = found.entry();
                 if (known.has(entry.id(), entry.version())) continue;
                 if (entry.kind() == RecordType.SEALED.ordinal()) take(records.open(entry), sink);
-                else if (entry.floor().isPresent() && MailFormat.sectionOf(entry) == Section.ACKS)
+                else if (entry.floor().isPresent()
+                        && entry.version() > 0
+                        && MailFormat.sectionOf(entry) == Section.ACKS)
                     sink.take(new Fact.Floor(entry.version() + ACKS_BEHIND_SECONDS));
                 known.add(entry.id(), entry.version());
             }

@@ -281,6 +281,8 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     void onMoveEnded() {
         synchronized (this) {
             parcels.goBackTo(Position.START);
+            log.rewind(); // It has passed that move's letters while they were hidden.
+            audit.isDue = true;
         }
         changed.raise();
         onNews.run();

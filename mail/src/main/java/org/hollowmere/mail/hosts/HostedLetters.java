@@ -2,6 +2,7 @@ package org.hollowmere.mail.hosts;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -218,13 +219,18 @@ final class HostedLetters {
     private Map<Position, Missing> goneAmong(List<Position> letters, Receipts receipts) throws StorageFailure {
         var gone = new HashMap<Position, Missing>();
         var mayBeBelowFloor = new ArrayList<Position>();
+        var kept = new HashSet<Position>();
         for (int i = 0; i < letters.size(); i++) {
             Position at = letters.get(i);
+            if (!receipts.where(i, it -> it.version() == MailFormat.KEPT)
+                    .standings()
+                    .isEmpty()) kept.add(at);
             if (receipts.deleted(i).standings().size() > 1) gone.put(at, Missing.ERASED);
             else if (!at.isInDrop() && receipts.whole(i).standings().size() < 2) mayBeBelowFloor.add(at);
         }
         fetch(letters, receipts, (at, version) -> version >= 0 && !isLetter(version) && !gone.containsKey(at))
                 .forEach((at, proof) -> gone.put(at, proof.isTombstone() ? Missing.ERASED : Missing.NEVER_STORED));
+        for (Position at : kept) gone.remove(at, Missing.NEVER_STORED); // That outranks a void.
         mayBeBelowFloor.removeAll(gone.keySet());
         long floor = mayBeBelowFloor.isEmpty() ? 0 : records.floorOfParcels();
         for (Position at : mayBeBelowFloor) if (at.began() < floor) gone.put(at, Missing.ERASED);

@@ -38,13 +38,18 @@ final class LogReader {
     private final Selection selection;
     private final byte[] credential;
     private final Predicate<Listed> wanted;
-    private final Map<Address, Place> places = new ConcurrentHashMap<>();
+    private volatile Map<Address, Place> places = new ConcurrentHashMap<>();
 
     LogReader(HostCalls hosts, Selection selection, byte[] credential, Predicate<Listed> wanted) {
         this.hosts = hosts;
         this.selection = selection;
         this.credential = credential;
         this.wanted = wanted;
+    }
+
+    /** The next read begins at the start of each log. */
+    void rewind() {
+        places = new ConcurrentHashMap<>();
     }
 
     boolean hasRead(Address host) {
@@ -60,16 +65,17 @@ final class LogReader {
         Map<Address, Selection> asked = new HashMap<>();
         long foundAt = Platform.current().nanoTime();
         for (boolean waitsForAll = ofAll; ; ) {
+            Map<Address, Place> from = places;
             Page page = hosts.read(
                     selection,
                     host -> asked.computeIfAbsent(host, part),
                     credential,
-                    new Cursor(Map.copyOf(places)),
+                    new Cursor(Map.copyOf(from)),
                     wanted,
                     waitsForAll);
             boolean goesOn = sink.take(page.found());
             asked.replaceAll((_, it) -> Selection.of(it.kinds(), it.boxes()));
-            page.next().places().forEach((host, place) -> places.merge(host, place, LogReader::further));
+            page.next().places().forEach((host, place) -> from.merge(host, place, LogReader::further));
             if (!page.found().isEmpty()) foundAt = Platform.current().nanoTime();
             boolean hasTwo = page.complete().assurance().isAtLeast(Assurance.CONFIRMED);
             boolean isStuck = !page.more() || Futures.hasPassed(hasTwo ? THIRD_HOST_WITHIN : TWO_HOSTS_WITHIN, foundAt);
