@@ -424,6 +424,25 @@ class MailboxStoriesTest {
         });
     }
 
+    /** The connection remembered that ack by its label, and took the new answer for acknowledged. */
+    @Test
+    void norDoesOneThatIsDoneHideAnAnswerThatATwinHasPicked() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(answerAt(first), "old answer", "");
+            MailModel.Showing old = first.readAll(token).shown.getFirst();
+            first.ack(old);
+            world.sleep(30);
+            MailRouter second = opened();
+            second.ack(old);
+            world.sleep(30);
+            store(answerAt(second), "new answer", "key");
+            assertThat(texts(first.readAll(token))).containsExactly("new answer");
+
+            assertThat(texts(second.readOn())).containsExactly("new answer");
+        });
+    }
+
     /** The record of the label's use was dated as its letter, so a floor erased it within days of the showing. */
     @Test
     void norDoesOneOfAnAnswerThatHadWaitedForWeeks() throws Exception {
