@@ -199,14 +199,15 @@ final class DrawnMailStory {
         // Until its file has moved, any other router would have another mailbox.
         int index = routers.getFirst().hasFile() ? 0 : random.nextInt(routers.size());
         MailRouter router = routers.get(index);
-        if (oneIn(6)) fault(router);
+        if (oneIn(6) && !mischief.isSteady()) fault(router);
         if (oneIn(30)) router.restart();
         switch (random.nextInt(router.hasReader() ? 0 : -4, 16)) {
             case 0, 1, 2 -> sendByAddress(router);
             case 3, 4 -> {
                 if (takesWeeks && router.hasFile()) return; // A file keeps no key for the sake of a drop.
-                for (int count = random.nextInt(1, 4); count > 0; count--)
-                    sendByDrop("drop" + step / STEPS_PER_STREAM, drawMail());
+                // Beside a steady liar, a resend is mostly on a stream of its own, with more behind it.
+                String label = mischief.isSteady() ? "short" + step : "drop" + step / STEPS_PER_STREAM;
+                for (int count = random.nextInt(1, 4); count > 0; count--) sendByDrop(label, drawMail());
             }
             case 5, 6, 7 -> router.grant(oneIn(2) ? 1000 : random.nextInt(1, 4));
             case 8, 9, 10, 11 -> acknowledgeSome(router);
@@ -249,6 +250,11 @@ final class DrawnMailStory {
                 model.connections.stream().filter(it -> !it.shown.isEmpty()).toList();
         if (readers.isEmpty()) return;
         List<MailModel.Showing> shown = pick(latest(readers)).shown;
+        if (mischief.isSteady()) {
+            // Such an ack passes over keyed mail, and leaves most of that for the judge to miss.
+            shown = shown.stream().filter(it -> it.copy().mail.key.isEmpty() && it.seq() > 0).toList();
+            if (shown.isEmpty()) return;
+        }
         for (int count = random.nextInt(1, 4); count > 0; count--) router.ack(pick(shown));
     }
 

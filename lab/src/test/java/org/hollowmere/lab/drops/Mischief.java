@@ -29,6 +29,9 @@ final class Mischief {
 
     private final long fullness;
 
+    /** The liar then always signs and denies, and the others are together only now and then, to share the letters. */
+    private final boolean isSteady;
+
     private final List<Runnable> cuts = new ArrayList<>();
     private boolean hasLied;
 
@@ -40,6 +43,7 @@ final class Mischief {
         hasWrongClocks = oneIn(2) && mayErr;
         hasFullHost = oneIn(4) && hasLiar;
         fullness = oneIn(2) ? 0 : World.FULL;
+        isSteady = oneIn(3) && hasLiar && !hasFullHost;
     }
 
     static Mischief none(World world, MailModel model) {
@@ -58,13 +62,18 @@ final class Mischief {
         return hasLiar;
     }
 
+    boolean isSteady() {
+        return isSteady;
+    }
+
     /** @param clients the machines of the routers and the sender */
     void step(List<SimMachine> clients) {
         if (hasWrongClocks && oneIn(8)) setAClock(clients);
         if (!hasLiar) return;
-        if (oneIn(15)) lie();
-        if (oneIn(12)) split(clients);
-        else if (oneIn(30)) rejoin();
+        if (isSteady && !hasLied) lie(new Denial(4, 0, true), List.of());
+        else if (!isSteady && oneIn(15)) lie();
+        if (oneIn(isSteady && cuts.isEmpty() ? 4 : 12)) split(clients);
+        else if (oneIn(isSteady ? 60 : 30)) rejoin();
         keepFull(fullness);
     }
 
