@@ -1,5 +1,7 @@
 # Closing the log of a mailbox's earlier run
 
+Replaced by [mail as facts](mail-as-facts.md).
+
 ## The problem
 
 A run that is killed can leave a parcel on one host. A later run that reads the other two finds nothing, and a still later one finds it: [a failed message appeared after its 60 s](../bugs/one-hosts-copy-appears-later.md), or took the place of its resend.

@@ -1,5 +1,7 @@
 # Erasing mail only by acks
 
+Replaced by [mail as facts](mail-as-facts.md).
+
 ## The problem
 
 A mailbox stays up at a router that its reader has left, so an ordinary move leaves two runs. Each erased, hid and confirmed on what it remembered. One tester found six bugs of that kind, two of them losses.

@@ -419,6 +419,7 @@ public final class Mailbox implements Destination.Listener {
 
     private void onWarm() {
         isWarm = true;
+        if (store().awaitsThirdHost()) sweeps.request();
         if (!hasLoggedRestore) logRestore();
     }
 

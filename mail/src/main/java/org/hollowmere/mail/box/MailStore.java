@@ -247,11 +247,15 @@ public final class MailStore implements AutoCloseable {
         List<Verdict> verdicts = Collections.nCopies(arrivals.size(), Verdict.DISK_FULL);
         try {
             verdicts = intake.store(arrivals, onTrouble);
-            // A file's letters must be met in their order.
-            if (storage.isRemote() || isIndexed)
-                for (Parcel parcel : intake.confirmed()) ledger.meet(parcel.toLetter(storage.isRemote()));
+            if (storage.isRemote() || isIndexed) {
+                try (var _ = indexing.take()) { // A file's letters must be met in their order.
+                    for (Parcel parcel : intake.confirmed()) ledger.meet(parcel.toLetter(storage.isRemote()));
+                }
+            }
         } catch (Scratch.Failed e) {
             onTrouble.accept(e.failure);
+        } catch (StorageFailure e) {
+            onTrouble.accept(e);
         }
         return verdicts;
     }
@@ -263,7 +267,7 @@ public final class MailStore implements AutoCloseable {
             quota.onLoaded();
             if (!storage.isRemote()) index();
             else if (!hasHadReader) meetUntil(hasErased -> !hasErased);
-            return sweep(false);
+            return sweep(!storage.isRemote());
         });
     }
 

@@ -173,10 +173,11 @@ public final class Acks {
         List<Object> which = List.of(progress, given.stream());
         long before = settled.getOrDefault(which, -1L);
         settled.put(which, Math.max(before, given.seq()));
-        for (Progress.Shown it : progress.unacknowledged().from(given.stream(), before + 1)) {
+        for (Progress.Shown it : progress.unacknowledged(given.stream(), before + 1)) {
             if (it.name().seq() > given.seq()) break;
-            if (it.isNew() || it.name().seq() == exactly) done.add(it.key());
-            onceWritten.add(() -> progress.unacknowledged().remove(it));
+            boolean isDone = it.isNew() || it.name().seq() == exactly;
+            if (isDone) done.add(it.key());
+            onceWritten.add(() -> progress.onAcknowledged(it, isDone));
         }
     }
 

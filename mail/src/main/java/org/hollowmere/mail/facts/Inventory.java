@@ -83,11 +83,13 @@ final class Inventory {
             byKey.remove(held);
             byLetter.remove(held);
         }
-        onErased(letter.position);
+        erased.add(letter.position);
     }
 
-    void onErased(Position letter) {
-        erased.add(letter);
+    /** Another run has erased its predecessor, so it may be next. */
+    void onErasedBefore(StoredLetter letter) {
+        erased.add(letter.previous());
+        markDue(new MessageName(letter.stream(), letter.first()));
     }
 
     boolean isErased(Position letter) {

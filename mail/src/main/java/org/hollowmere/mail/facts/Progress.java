@@ -72,9 +72,15 @@ final class Progress {
         shown.add(message);
     }
 
-    /** Those of that stream that no ack on this connection has reached. */
-    Table<Shown> unacknowledged() {
-        return shown;
+    /** Those of that stream, from that {@code seq} on, that no ack on this connection has reached. */
+    Iterable<Shown> unacknowledged(long stream, long from) {
+        return shown.from(stream, from);
+    }
+
+    /** A key that is done keeps its repeats out by itself. */
+    void onAcknowledged(Shown message, boolean isDone) {
+        shown.remove(message);
+        if (isDone) keys.remove(message.key);
     }
 
     /** The application has been given it, and not only its connection. */

@@ -244,10 +244,12 @@ public final class Reading implements AutoCloseable {
         // Absence counts only if the facts are listed afterwards: the letter may have gone for an ack.
         if (needsAll || found.values().stream().anyMatch(Finding.Missing.class::isInstance)) ledger.list(needsAll);
         var next = new ArrayList<StoredLetter>();
-        ledger.change(_ -> {
+        ledger.change(facts -> {
             for (Step step : steps) {
                 Finding finding = awaitedBy(step).map(found::get).orElse(null);
                 Obstacle obstacle = obstacleOf(step);
+                if (finding == Finding.Missing.ERASED && obstacle instanceof Obstacle.Predecessor)
+                    facts.inventory().onErasedBefore(step.letter());
                 boolean isStuck = finding != null
                         ? !note(step, finding, next)
                         : obstacle instanceof Obstacle.ThirdHost || obstacle instanceof Obstacle.Queue;

@@ -16,12 +16,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Up to three runs read, acknowledge and sweep between each other's calls, while senders repeat keys, letters expire, writes fail and a
  * host is unheard or lies. {@code -Dfacts.first} and {@code -Dfacts.count} choose other seeds.
  */
+@Tag("slow")
 class RandomStoriesTest {
     @Test
     void nothingIsLostAndWithoutALiarNothingIsRepeatedOrRenamed() {

@@ -102,6 +102,19 @@ class ReadingTest {
     }
 
     @Test
+    void aLetterOfRepeatsBehindSuchAHoleIsErased() throws Exception {
+        var sender = new Sender(hosts, 1, false);
+        sender.send("k");
+        acknowledgeAll();
+        sender.leaveHole();
+        StoredLetter repeat = sender.send("k");
+
+        acknowledgeAll();
+
+        assertThat(hosts.erased).contains(repeat.position());
+    }
+
+    @Test
     void anAckThatOnlyPassesKeyedMailErasesItOnThreeHostsWord() throws Exception {
         StoredLetter passed = first.send("k");
         first.send("behind it");

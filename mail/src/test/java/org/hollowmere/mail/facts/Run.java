@@ -25,7 +25,8 @@ final class Run {
     }
 
     Reading connect() {
-        long since = hosts.now += 1000;
+        hosts.now += 1000;
+        long since = hosts.now;
         shown.clear();
         asker = new Asker(1, since);
         reading = new Reading(ledger, new Rows.InMemory(), asker, it -> it.sentAt() > since);
@@ -43,7 +44,7 @@ final class Run {
     List<String> read() throws StorageFailure {
         var texts = new ArrayList<String>();
         reading.poll();
-        for (List<Showing> page; !(page = readPage()).isEmpty(); )
+        for (List<Showing> page = readPage(); !page.isEmpty(); page = readPage())
             page.forEach(it -> texts.add(Sender.textOf(it.part())));
         return texts;
     }

@@ -37,7 +37,8 @@ final class Sender {
 
     /** A letter that no host has yet. */
     StoredLetter write(boolean isPreviousStored, String... texts) {
-        long now = hosts.now += 1000;
+        hosts.now += 1000;
+        long now = hosts.now;
         var parts = new ArrayList<StoredLetter.Part>();
         for (String text : texts) {
             Key key = text.startsWith("k") ? new Key(text.hashCode(), 0, now, usesDrop) : null;
