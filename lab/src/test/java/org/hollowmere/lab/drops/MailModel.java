@@ -247,7 +247,7 @@ final class MailModel {
             record("answered", number, reply, upTo.copy.text);
             if (reply == Reply.DONE) {
                 doneAt = ++clock;
-                for (Showing it : upTo.connection.showingsUpTo(upTo)) {
+                for (Showing it : mayMeanAnotherStream() ? List.<Showing>of() : upTo.connection.showingsUpTo(upTo)) {
                     // One that has gone unacknowledged is replaced by its resend. Its own ack counts while its key
                     // lasts.
                     boolean mayBeReplaced = it.equals(upTo)
@@ -257,11 +257,22 @@ final class MailModel {
                 }
             } else if (reply == Reply.REFUSED) {
                 boolean mayBeAmbiguous = usesOf(upTo.stream) > 1 || excuses.contains(Excuse.LIAR);
-                boolean isAskers = on.equals(upTo.connection)
-                        && questions.stream().anyMatch(it -> it.asker.equals(on) && it.answers.contains(upTo.copy));
-                check(mayBeAmbiguous && !isAskers, "refused", "the ack of " + upTo.copy.text);
+                check(mayBeAmbiguous && !isAskers(), "refused", "the ack of " + upTo.copy.text);
                 acks.remove(this);
             }
+        }
+
+        private boolean isAskers() {
+            return on.equals(upTo.connection)
+                    && questions.stream().anyMatch(it -> it.asker.equals(on) && it.answers.contains(upTo.copy));
+        }
+
+        /** Under a label that is used again: it comes too late, or only one host has had room to record the other use. */
+        private boolean mayMeanAnotherStream() {
+            return usesOf(upTo.stream) > 1
+                    && !isAskers()
+                    && (excuses.contains(Excuse.FULL_DISK)
+                            || now.getAsLong() - upTo.connection.openedAtMillis > KEY_MILLIS);
         }
 
         private void consider(Question question) {
@@ -302,7 +313,8 @@ final class MailModel {
 
         void onAnswered(Reply reply) {
             record("deleted", number, reply);
-            for (Copy copy : reply == Reply.DONE ? stored : List.<Copy>of())
+            // A letter that a liar has hidden from it stays owed.
+            for (Copy copy : reply == Reply.DONE && !excuses.contains(Excuse.LIAR) ? stored : List.<Copy>of())
                 check(!isOwed(copy) || (!hasDrop && copy.expiresAt != NEVER), "deleted with its mail", copy.text);
             end(reply != Reply.REFUSED);
         }
@@ -434,8 +446,10 @@ final class MailModel {
         return copy.expiresAt <= now.getAsLong() + CLOCKS_DIFFER_MILLIS;
     }
 
+    /** Whether it has failed, and may be gone though it was shown. An earlier release took failed messages back. */
     private boolean mayBeLone(Copy copy) {
-        return copy.storedUntil == 0 && excuses.contains(Excuse.FULL_DISK);
+        boolean mayBeVoid = copy.mail.showings.stream().anyMatch(it -> it.copy == copy && it.at <= upgradedAt);
+        return copy.storedUntil == 0 && (excuses.contains(Excuse.FULL_DISK) || mayBeVoid);
     }
 
     /** Whether it answers under a label that another stream has had too, or that the mailbox may have forgotten. */

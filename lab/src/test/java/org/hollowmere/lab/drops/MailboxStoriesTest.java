@@ -87,11 +87,16 @@ class MailboxStoriesTest {
             World.Host liar = liar();
             liar.lies = List.of();
             var sender = new Sender(world);
-            MailModel.Copy original = storeByDrop(sender, "key");
+            DropAddress drop = new Owner(world, keys, token, false).goAway();
+            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
+            if (!isPinnedElsewhere) storeByDrop(sender, drop, original);
             MailRouter first = opened();
             liar.lies = List.of(LyingHost.Lie.FALSE_RECEIPT);
-            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine);
+            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine && it != sender.machine);
             Runnable mend = world.cut(world.hosts.get(2).machine, it -> it == first.machine);
+            var _ = world.cut(world.hosts.get(2).machine, it -> it == sender.machine);
+            // Another router picks the resend only if the original is withheld from it too.
+            if (isPinnedElsewhere) storeByDrop(sender, drop, original);
             first.grant(1);
             world.sleep(120);
             mend.run();
@@ -419,6 +424,48 @@ class MailboxStoriesTest {
         });
     }
 
+    /** The connection remembered that ack by its label, and took the new answer for acknowledged. */
+    @Test
+    void norDoesOneThatIsDoneHideAnAnswerThatATwinHasPicked() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(answerAt(first), "old answer", "");
+            MailModel.Showing old = first.readAll(token).shown.getFirst();
+            first.ack(old);
+            world.sleep(30);
+            MailRouter second = opened();
+            second.ack(old);
+            world.sleep(30);
+            store(answerAt(second), "new answer", "key");
+            assertThat(texts(first.readAll(token))).containsExactly("new answer");
+
+            assertThat(texts(second.readOn())).containsExactly("new answer");
+        });
+    }
+
+    /** The record of the label's use was dated as its letter, so a floor erased it within days of the showing. */
+    @Test
+    void norDoesOneOfAnAnswerThatHadWaitedForWeeks() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(answerAt(first), "old answer", "");
+            first.leave();
+            world.skipDays(40);
+            MailModel.Showing old = first.readAll(token).shown.getFirst();
+            first.ack(old);
+            world.sleep(30);
+            first.machine.kill();
+            new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))
+                    .raiseFloor(world.now());
+            store(answerAt(opened()), "new answer", "");
+
+            opened().ack(old);
+            world.sleep(30);
+
+            assertThat(texts(opened().readAll(token))).containsExactly("new answer");
+        });
+    }
+
     @Test
     void anAckOfAMessageThatItsWriterTookBackCoversThoseBeforeIt() throws Exception {
         tell(() -> {
@@ -493,7 +540,8 @@ class MailboxStoriesTest {
             MailModel.Showing hello = sweeper.readAll(token).shown.getFirst();
             sweeper.leave();
             var sender = new Sender(world);
-            MailModel.Copy original = storeByDrop(sender, "key");
+            MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
+            storeByDrop(sender, new Owner(world, keys, token, false).goAway(), original);
             MailRouter twin = opened();
             MailModel.Connection reader = twin.readAll(token);
             MailRouter.Inflow stream = twin.new Inflow(sender.keys.address(Suite.crypto()), false);
@@ -511,6 +559,29 @@ class MailboxStoriesTest {
             world.sleep(60);
 
             assertThat(texts(opened().readAll(token))).containsExactly("resend");
+        });
+    }
+
+    /** It dated what it had learned by its own clock, and so soon took that for old, and forgot it. */
+    @Test
+    void aRouterWhoseOwnClockWasWeeksBehindKeepsWhatItHasLearned() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            store(streamTo(router), "tip", "key");
+            store(streamTo(router), "unread", "");
+            router.ack(router.readAll(token).shown.getFirst());
+            for (int daysBehind : List.of(45, 0)) {
+                world.sleep(30);
+                router.machine.setWallClockError(Duration.ofDays(-daysBehind));
+                world.skipDays(1);
+                store(streamTo(router), "m" + daysBehind, "");
+                router.ack(router.readAll(token).shown.getLast());
+            }
+            world.sleep(30);
+
+            store(streamTo(router), "resend", "key");
+
+            assertThat(texts(router.readAll(token))).containsExactly("unread");
         });
     }
 
@@ -849,13 +920,10 @@ class MailboxStoriesTest {
         return world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
     }
 
-    private MailModel.Copy storeByDrop(Sender sender, String key) throws Exception {
-        MailModel.Copy copy = model.onSent("s/0", new MailModel.Mail(key, world.now()));
+    private void storeByDrop(Sender sender, DropAddress drop, MailModel.Copy copy) throws Exception {
         model.onQueued(copy, "s", MailModel.NEVER);
-        assertThat(sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, key))
-                .isEqualTo("stored");
+        assertThat(sender.sendAndWait("s", drop, 0, copy.mail.key)).isEqualTo("stored");
         model.onStored(copy, sender.sent.getLast().until);
-        return copy;
     }
 
     private MailRouter withOneCopy() throws Exception {
