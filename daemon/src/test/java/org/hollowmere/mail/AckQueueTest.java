@@ -174,7 +174,8 @@ class AckQueueTest {
     private List<Long> leftInTheFile() throws StorageFailure {
         var seqs = new ArrayList<Long>();
         LetterFeed feed = mailbox.store().storage().letters();
-        for (List<StoredLetter> some = feed.next(); !some.isEmpty(); some = feed.next()) some.forEach(it -> seqs.add(it.first()));
+        for (List<StoredLetter> some = feed.next(); !some.isEmpty(); some = feed.next())
+            some.forEach(it -> seqs.add(it.first()));
         return seqs;
     }
 

@@ -3,6 +3,7 @@ package org.hollowmere.mail;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.box.MailStore;
@@ -20,12 +21,6 @@ final class AckQueue {
     /** Each request must be answered within 55 s. */
     private static final long LONGEST_WAIT_MILLIS = 52_000;
 
-    /** Told what has become of an ack. With a failure, it may have taken effect or not. */
-    @FunctionalInterface
-    interface Listener {
-        void onSettled(Acks.Result result, @Nullable Exception failure);
-    }
-
     private final class Batch {
         final Timer overdue = reactor.timer(() -> fail(new StorageFailure(
                 Kind.LATE, "The acknowledgement has not been stored yet.", "It may still be. Send it again.")));
@@ -33,19 +28,18 @@ final class AckQueue {
         /** Each is kept as it came: one that is merged into a later one would no longer name its message for certain. */
         final List<MailStore.Ack> acks = new ArrayList<>();
 
-        final List<Listener> listeners = new ArrayList<>();
+        final List<Consumer<AckResult>> listeners = new ArrayList<>();
         final List<Runnable> afterwards = new ArrayList<>();
 
         void fail(StorageFailure failure) {
-            answer(Collections.nCopies(acks.size(), new AckResult(Acks.Result.NOTHING, failure)));
+            answer(Collections.nCopies(acks.size(), new AckResult(new Acks.Resolved(Acks.Result.NOTHING), failure)));
         }
 
         void answer(List<AckResult> results) {
             overdue.cancel();
-            List<Listener> told = List.copyOf(listeners);
+            List<Consumer<AckResult>> told = List.copyOf(listeners);
             listeners.clear();
-            for (int i = 0; i < told.size(); i++)
-                told.get(i).onSettled(results.get(i).result(), results.get(i).failure());
+            for (int i = 0; i < told.size(); i++) told.get(i).accept(results.get(i));
         }
     }
 
@@ -64,8 +58,8 @@ final class AckQueue {
         waiting = new Batch();
     }
 
-    /** False, and nothing happens, if too many are waiting. */
-    boolean add(MailStore.Ack ack, Listener listener) {
+    /** False, and nothing happens, if too many are waiting. One that fails may have taken effect all the same. */
+    boolean add(MailStore.Ack ack, Consumer<AckResult> listener) {
         if (waiting.acks.size() >= MAX_WAITING) return false;
         if (waiting.listeners.isEmpty()) waiting.acks.clear(); // They are overdue, and have been told to come again.
         if (waiting.acks.isEmpty()) waiting.overdue.after(LONGEST_WAIT_MILLIS);

@@ -3,14 +3,17 @@ package org.hollowmere.mail;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.mail.box.StreamMarks;
 import org.hollowmere.mail.facts.Acks;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.MessageName;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
@@ -27,6 +30,8 @@ public final class MailboxCursor {
 
     private static final long LONGEST_ASK_AGAIN_MILLIS = 16_000;
 
+    private static final int REMEMBERED_STREAMS = 4096;
+
     private record Fetched(List<Shown> messages, boolean needsSweep) {}
 
     private final Reader reader;
@@ -41,10 +46,11 @@ public final class MailboxCursor {
     /** One page of the storage. */
     private final Deque<Shown> fetched = new ArrayDeque<>();
 
-    private final StreamMarks shown = new StreamMarks();
+    /** The last {@code seq} under each label. */
+    private final SequencedMap<String, Long> shown = new LinkedHashMap<>();
 
-    /** A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
-    private final StreamMarks acknowledged = new StreamMarks();
+    /** The furthest of each stream. A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
+    private final SequencedMap<Long, Fact.Ack.Entry> acknowledged = new LinkedHashMap<>();
 
     /**
      * How many acks are on their way for each label, of what it has not been shown. They may yet fail, or mean nothing. And they
@@ -92,13 +98,13 @@ public final class MailboxCursor {
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
     public boolean ack(String stream, long seq, Receipt receipt) {
-        boolean mustWait = !shown.reaches(stream, seq);
-        boolean isTaken = acks.add(new MailStore.Ack(pass, stream, seq), (result, failure) -> {
-            if (result == Acks.Result.DONE) acknowledged.raise(stream, seq);
-            receipt.onSettled(result == Acks.Result.AMBIGUOUS ? new AmbiguousLabel() : failure);
+        boolean isTaken = acks.add(new MailStore.Ack(pass, stream, seq), it -> {
+            Fact.Ack.Entry entry = it.ack().entry();
+            if (entry != null && !reaches(new MessageName(entry.stream(), entry.seq()), entry.sentBy()))
+                remember(acknowledged, entry.stream(), entry);
+            receipt.onSettled(it.result() == Acks.Result.AMBIGUOUS ? new AmbiguousLabel() : it.failure());
         });
-        if (isTaken && mustWait) holdBack(stream);
-        else if (isTaken) acknowledged.raise(stream, seq);
+        if (isTaken && shown.getOrDefault(stream, -1L) < seq) holdBack(stream);
         return isTaken;
     }
 
@@ -182,10 +188,20 @@ public final class MailboxCursor {
             Shown next = fetched.element();
             StoredMessage message = next.message();
             if (unsettled.containsKey(message.stream())) return;
-            if (next.mayBeKnown() && acknowledged.reaches(message.stream(), message.seq())) continue;
+            if (next.mayBeKnown() && reaches(next.name(), next.sentAt())) continue;
             if (!reader.onStoredMessage(message, next.mayBeKnown(), () -> fetched.addFirst(next))) return;
             pass.onShown(next);
-            shown.raise(message.stream(), message.seq());
+            remember(shown, message.stream(), message.seq());
         }
+    }
+
+    private boolean reaches(MessageName name, long sentAt) {
+        Fact.Ack.Entry ack = acknowledged.get(name.stream());
+        return ack != null && name.seq() <= ack.seq() && sentAt <= ack.sentBy();
+    }
+
+    private static <K, V> void remember(SequencedMap<K, V> marks, K stream, V mark) {
+        marks.putLast(stream, mark);
+        if (marks.size() > REMEMBERED_STREAMS) marks.pollFirstEntry();
     }
 }

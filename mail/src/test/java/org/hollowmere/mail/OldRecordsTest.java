@@ -95,9 +95,11 @@ class OldRecordsTest {
     }
 
     private static void assertIsWhole(MailStore store, DataDirectory data, Storage file) throws Exception {
-        long madeAt = Parcel.of(file.list(Section.PARCELS, Position.START).items().getFirst())
+        long madeAt = Parcel.of(
+                        file.list(Section.PARCELS, Position.START).items().getFirst())
                 .storedAt();
-        List<StoredMessage> shown = Mail.read(store).stream().map(Shown::message).toList();
+        List<StoredMessage> shown =
+                Mail.read(store).stream().map(Shown::message).toList();
         assertThat(shown).map(StoredMessage::seq).containsExactly(1L, 3L, 4L, 0L, 0L);
         assertThat(shown.subList(0, 3))
                 .map(StoredMessage::stream)
@@ -107,8 +109,8 @@ class OldRecordsTest {
         assertThat(Mail.readersLabels(store)).containsExactlyInAnyOrder("question", "7");
 
         for (String key : List.of("a", "b", "new")) {
-            var message = new StoredMessage(
-                    key, 0, data.savedKeys("payer").address(new SodiumCrypto()), Bytes.ascii(key));
+            var message =
+                    new StoredMessage(key, 0, data.savedKeys("payer").address(new SodiumCrypto()), Bytes.ascii(key));
             var again = new Arrival(message, new SodiumCrypto().hash(Bytes.ascii(key)), Mail.deadline(() -> 0));
             store.store(List.of(again), madeAt + Duration.ofDays(7).toMillis(), _ -> {});
         }
@@ -126,8 +128,7 @@ class OldRecordsTest {
     }
 
     /** Each change of the file fails so while {@code fails} says so. */
-    private static MailStore open(DataDirectory data, StorageFailure.Kind how, BooleanSupplier fails)
-            throws Exception {
+    private static MailStore open(DataDirectory data, StorageFailure.Kind how, BooleanSupplier fails) throws Exception {
         Storage file = OneCopyStorage.open(data.mailFile("box"), Mail.QUOTA, false);
         InvocationHandler handler = (_, method, arguments) -> {
             if (List.of("write", "erase").contains(method.getName()) && fails.getAsBoolean())

@@ -74,7 +74,9 @@ class MailSearchTest {
     void norDoesALiarOrAWrongClockLoseAny() throws Exception {
         var showings = new ArrayList<Integer>();
         for (int i = 13; i <= 24; i++)
-            World.run(Seeds.of(i), world -> showings.add(new DrawnMailStory(world).hostile().tell()));
+            World.run(
+                    Seeds.of(i),
+                    world -> showings.add(new DrawnMailStory(world).hostile().tell()));
         assertThat(showings).anyMatch(count -> count > 50);
     }
 

@@ -29,7 +29,9 @@ class UpgradeStoriesTest {
     @FieldSource("SEEDS")
     void mailAcksKeysAndLabelsAreAsTheyWere(long seed) throws Exception {
         Handover left = leftBy(seed);
-        World.resume(left, world -> assertThat(new DrawnMailStory(world, left).tell()).isPositive());
+        World.resume(
+                left,
+                world -> assertThat(new DrawnMailStory(world, left).tell()).isPositive());
     }
 
     @ParameterizedTest
@@ -38,7 +40,10 @@ class UpgradeStoriesTest {
         Handover left = leftBy(seed);
         World.resume(
                 left,
-                world -> assertThat(new DrawnMailStory(world, left).killedInTheUpgrade().atItsEnd().tell())
+                world -> assertThat(new DrawnMailStory(world, left)
+                                .killedInTheUpgrade()
+                                .atItsEnd()
+                                .tell())
                         .isPositive());
     }
 
@@ -47,7 +52,8 @@ class UpgradeStoriesTest {
         Handover left = leftBy(SEEDS.getFirst());
         World.resume(left, world -> {
             var keys = new Seed(HexFormat.of().parseHex(left.text("owner")));
-            var run = new HostedMail(world.client().network(), () -> {}, keys, Token.parse(left.text("token")), _ -> {});
+            var run =
+                    new HostedMail(world.client().network(), () -> {}, keys, Token.parse(left.text("token")), _ -> {});
             int old = run.records().list(Section.KEYS, Position.START).items().size();
             Runnable rejoin = world.cut(world.hosts.getLast().machine, _ -> true);
 

@@ -59,7 +59,9 @@ public final class FactFormat {
                 // A use must outlast a week of repeated acks, however long its letter had waited.
                 boolean isLater = label.at() / 1000 > label.letter().began();
                 yield byContent(
-                        Section.LABELS, isLater ? new Position(label.at() / 1000, 0, 0) : label.letter(), out.toBytes());
+                        Section.LABELS,
+                        isLater ? new Position(label.at() / 1000, 0, 0) : label.letter(),
+                        out.toBytes());
             }
             case Fact.Ack ack -> {
                 for (Fact.Ack.Entry it : ack.entries())

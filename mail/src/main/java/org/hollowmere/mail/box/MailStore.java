@@ -76,7 +76,7 @@ public final class MailStore implements AutoCloseable {
     }
 
     /** A message for a reader. */
-    public record Shown(StoredMessage message, MessageName name, boolean mayBeKnown) {}
+    public record Shown(StoredMessage message, MessageName name, long sentAt, boolean mayBeKnown) {}
 
     /** The reader on that pass has everything up to {@code seq} under that label, as that stands now. */
     public record Ack(Pass pass, Acks.Request request) {
@@ -86,7 +86,11 @@ public final class MailStore implements AutoCloseable {
     }
 
     /** With a failure, a file may still hold the text that it names. That is not shown again all the same. */
-    public record AckResult(Acks.Result result, @Nullable StorageFailure failure) {}
+    public record AckResult(Acks.Resolved ack, @Nullable StorageFailure failure) {
+        public Acks.Result result() {
+            return ack.result();
+        }
+    }
 
     public enum Verdict {
         /** Durable: stored now, or earlier under the same key. */
@@ -295,10 +299,8 @@ public final class MailStore implements AutoCloseable {
             }
             StorageFailure failure = sweepFile(keysBefore);
             var results = new ArrayList<AckResult>();
-            for (int i = 0; i < acks.size(); i++) {
-                boolean isLeft = failure != null && holds(outcome.letters().get(i));
-                results.add(new AckResult(outcome.results().get(i), isLeft ? failure : null));
-            }
+            for (Acks.Resolved it : outcome.results())
+                results.add(new AckResult(it, failure != null && holds(it.letter()) ? failure : null));
             return results;
         });
     }
@@ -333,7 +335,8 @@ public final class MailStore implements AutoCloseable {
         if (Math.abs(networkTime - flooredAt) <= FLOOR_EVERY_MILLIS || !(storage.isRemote() || isIndexed)) return;
         flooredAt = networkTime;
         inTurn(sweeps, () -> {
-            sweeper.raiseFloor(networkTime, storage.isRemote() ? Platform.current().wallClock() : networkTime);
+            sweeper.raiseFloor(
+                    networkTime, storage.isRemote() ? Platform.current().wallClock() : networkTime);
             return true;
         });
     }
@@ -426,6 +429,7 @@ public final class MailStore implements AutoCloseable {
                 new StoredMessage(
                         it.label(), it.name().seq(), letter.from(), it.part().data(), posting),
                 it.name(),
+                letter.sentAt(),
                 it.mayBeKnown());
     }
 

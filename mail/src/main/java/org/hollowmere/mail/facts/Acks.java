@@ -50,22 +50,22 @@ public final class Acks {
     }
 
     /**
-     * A result for each request.
+     * What has become of a request.
      *
-     * @param letters for each, the letter that has its message, if it has been met
-     * @param unmet what they name in letters that this run has not met, whose room is freed once it does
+     * @param entry as it was written, if it is done
+     * @param letter the one that has its message, if that has been met
      */
-    public record Outcome(List<Result> results, List<@Nullable Position> letters, List<MessageName> unmet) {}
-
-    /** @param entry null unless it is to be written */
-    private record Resolved(
+    public record Resolved(
             Result result,
             Fact.Ack.@Nullable Entry entry,
             @Nullable Position letter) {
-        Resolved(Result result) {
+        public Resolved(Result result) {
             this(result, null, null);
         }
     }
+
+    /** Each request's, and what they name in letters that this run has not met, whose room is freed once it does. */
+    public record Outcome(List<Resolved> results, List<MessageName> unmet) {}
 
     private final Facts facts;
     private final boolean isOneCopy;
@@ -100,12 +100,13 @@ public final class Acks {
         return ledger.think(facts -> {
             acks.onceWritten.forEach(Runnable::run);
             // This run may have stored an answer under the same label meanwhile.
-            List<Result> results = resolved.stream()
-                    .map(it -> it.entry == null || facts.labels().allows(it.entry) ? it.result : Result.AMBIGUOUS)
-                    .toList();
-            var letters = new ArrayList<@Nullable Position>();
-            resolved.forEach(it -> letters.add(it.letter));
-            return new Outcome(results, letters, acks.unmet);
+            return new Outcome(
+                    resolved.stream()
+                            .map(it -> it.entry == null || facts.labels().allows(it.entry)
+                                    ? it
+                                    : new Resolved(Result.AMBIGUOUS))
+                            .toList(),
+                    acks.unmet);
         });
     }
 

@@ -66,8 +66,7 @@ final class FactWriter {
 
     private void add(Fact fact, long seconds) throws StorageFailure {
         byte[] body = FactFormat.toItem(fact, () -> Position.START).body();
-        add(FactFormat.toItem(
-                fact, () -> new Position(seconds, Bytes.i64(Suite.hash("mail upgrade", body), 0), 0)));
+        add(FactFormat.toItem(fact, () -> new Position(seconds, Bytes.i64(Suite.hash("mail upgrade", body), 0), 0)));
     }
 
     private void add(Item item) throws StorageFailure {

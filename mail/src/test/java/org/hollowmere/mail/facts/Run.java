@@ -56,7 +56,8 @@ final class Run {
     Acks.Result ack(String label, long seq) throws StorageFailure {
         return Acks.write(ledger, List.of(Acks.Request.of(reading, label, seq)), hosts.now)
                 .results()
-                .getFirst();
+                .getFirst()
+                .result();
     }
 
     /** Stores an answer to a stream of this connection's, as the mailbox does. */
