@@ -8,6 +8,8 @@ import static org.hollowmere.cleaner.Samples.colourAt;
 import static org.hollowmere.cleaner.Samples.drawn;
 import static org.hollowmere.cleaner.Samples.shell;
 
+import java.awt.color.ColorSpace;
+import java.awt.color.ICC_Profile;
 import java.awt.image.BufferedImage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -236,6 +238,70 @@ class DrawnPagesTest {
             assertThat(screening.examples()).containsExactly("Jo Bloggs");
             assertThat(screening.outcome()).contains("comments are left out");
         }
+    }
+
+    @Test
+    void aGreyScanWithAnRgbProfileIsDrawnAsViewersDo() throws IOException {
+        String profile =
+                new String(ICC_Profile.getInstance(ColorSpace.CS_LINEAR_RGB).getData(), ISO_8859_1);
+        String rows = ("00".repeat(32) + "ff".repeat(32)).repeat(64);
+        String pdf = withPicture("ASCIIHexDecode", rows + ">")
+                .replace("/DeviceRGB", "[/ICCBased 7 0 R]")
+                .replace(
+                        "trailer",
+                        "7 0 obj <</N 1/Length " + profile.length() + ">>\nstream\n" + profile
+                                + "\nendstream endobj\ntrailer");
+
+        BufferedImage page = drawn(folder, picturesOf(pdf));
+
+        assertThat(colourAt(page, 0.25, 0.8)).isEqualTo("black");
+        assertThat(colourAt(page, 0.75, 0.8)).isEqualTo("white");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/DeviceRGB, /DeviceGray", "/Width 64, /Width 32"})
+    void aJpegThatIsNotAsThePdfStatesHoldsItBack(String right, String wrong) throws IOException {
+        shell(folder, "convert-im6 -size 64x64 xc:blue -type TrueColor a.jpg");
+        String pdf = withPicture("DCTDecode", Files.readString(folder.resolve("a.jpg"), ISO_8859_1));
+
+        assertThat(verdictOn(pdf.replace(right, wrong))).isEqualTo(Verdict.DIFFERS);
+    }
+
+    @Test
+    void printUnderAPointStaysLegibleOrHoldsItBack() throws IOException {
+        String small = "BT /H %s Tf 20 70 Td (Paid to Northgate) Tj ET";
+
+        assertThat(pixelsAcross(pdf(small.formatted("0.7"), "", "", "")) / 200.0 * 0.7)
+                .isGreaterThan(7);
+        assertThat(verdictOn(pdf(small.formatted("0.05"), "", "", ""))).isEqualTo(Verdict.SMALL_PRINT);
+        assertThat(picturesOf(pdf(HEADING + " 1 g " + small.formatted("0.05").replace("70", "30"), "", "", "")))
+                .isEqualTo(picturesOf(pdf(HEADING, "", "", "")));
+    }
+
+    @Test
+    void aPhotographOfAPageKeepsItsPrintAndDoesNotSwell() throws IOException {
+        Files.writeString(
+                folder.resolve("words.pdf"),
+                pdf(
+                        "BT /H 4 Tf 5 TL 5 99 Td" + ("(" + "Paid to Northgate. ".repeat(5) + ")'").repeat(19) + " ET",
+                        "",
+                        "",
+                        ""));
+        shell(folder, "pdftoppm -q -jpeg -singlefile -scale-to 1600 words.pdf a");
+        String pdf = withPicture("DCTDecode", Files.readString(folder.resolve("a.jpg"), ISO_8859_1))
+                .replace("/Width 64/Height 64", "/Width 1600/Height 800");
+
+        String large =
+                pdf.replace("[0 0 200 100]", "[0 0 2000 999]").replace("200 0 0 100 0 0 cm ", "2000 0 0 999 0 0 cm");
+        assertThat(pixelsAcross(large)).isBetween(1600, 3000);
+        int inATenth = pixelsAcross(pdf.replace("200 0 0 100 0 0 cm", "020 0 0 010 0 0 cm")) / 10;
+        assertThat(inATenth / 200.0 * 4).as("pixels for a letter").isGreaterThan(6);
+    }
+
+    private int pixelsAcross(String pdf) throws IOException {
+        Files.write(folder.resolve("copy.pdf"), picturesOf(pdf));
+        return Integer.parseInt(shell(folder, "pdfimages -list copy.pdf | awk 'END { print $4 }'")
+                .strip());
     }
 
     private static String withPicture(String filter, String picture) {

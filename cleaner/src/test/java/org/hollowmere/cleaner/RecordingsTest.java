@@ -279,7 +279,7 @@ class RecordingsTest {
         String piece = FFMPEG + PICTURE + "-f mpegts - >> a; ";
         byte[] joined = made(folder, piece + piece.replace("176x144", "704x576"), "a");
 
-        assertThat(CleanFiles.clean(joined).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+        assertThat(CleanFiles.clean(joined).verdict()).isEqualTo(Verdict.DIFFERS);
     }
 
     @Test

@@ -28,6 +28,15 @@ final class HeldBack extends RuntimeException {
         };
     }
 
+    /** What differs is named by the text {@code differs_WHAT}. */
+    static HeldBack differs(String what) {
+        return new HeldBack(Verdict.DIFFERS, Text.of("differs_" + what));
+    }
+
+    static HeldBack keeps(String part) {
+        return new HeldBack(Verdict.COPY_KEEPS_PART, Examples.quoted(part));
+    }
+
     /** The same, with the cause after it. */
     HeldBack because(String key, String example) {
         return new HeldBack(outcome + " " + Text.of(key, Examples.quoted(example)), verdict);

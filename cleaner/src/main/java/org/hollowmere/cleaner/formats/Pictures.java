@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -25,6 +26,7 @@ import javax.imageio.ImageIO;
 import javax.imageio.ImageReader;
 import javax.imageio.ImageWriteParam;
 import javax.imageio.ImageWriter;
+import javax.imageio.event.IIOReadWarningListener;
 import javax.imageio.metadata.IIOMetadata;
 import javax.imageio.metadata.IIOMetadataNode;
 import javax.imageio.plugins.tiff.BaselineTIFFTagSet;
@@ -50,6 +52,11 @@ final class Pictures {
 
     /** Some PNGs in LibreOffice's templates lack it, and viewers do not mind. */
     private static final String PNG_END = "\0\0\0\0IEND\256B`\202";
+
+    /** A reader fills in what it cannot decode, and only warns. These warnings are of things beside the pixels. */
+    private static final Pattern HARMLESS = Pattern.compile(
+            "(?i)extraneous bytes|Missing EOI|Invalid SOS parameters|JFIF|thumbnail|reserved value|Ignoring un\\w+ chunk|ByteCounts|Old-style JPEG|JPEGInterchangeFormat|JPEGTables"
+                    + "|No embedded ICC|Perceptual|ICC_PROFILE|(invalid|broken/incompatible) ICC|ICC color profile for|non-RGB ICC|Ignoring profile|Ignoring Adobe App14|embedded color profile is invalid");
 
     private Pictures() {}
 
@@ -95,9 +102,15 @@ final class Pictures {
     }
 
     private static Copy encode(BufferedImage image, boolean lossy) throws IOException {
-        if (lossy && !image.getColorModel().hasAlpha()) return Copy.of("jpg", jpeg(image, JPEG_QUALITY));
+        String ending = lossy && !image.getColorModel().hasAlpha() ? "jpg" : "png";
+        byte[] copy = ending.equals("jpg") ? jpeg(image, JPEG_QUALITY) : png(image);
+        PictureCheck.check(image, copy, ending);
+        return Copy.of(ending, copy);
+    }
+
+    private static byte[] png(BufferedImage image) throws IOException {
         ImageWriter writer = plugin(ImageIO.getImageWritersByFormatName("png"), "com.sun.");
-        return Copy.of("png", write(writer, Pixels.packed(image), writer.getDefaultWriteParam()));
+        return write(writer, Pixels.packed(image), writer.getDefaultWriteParam());
     }
 
     private static byte[] write(ImageWriter writer, BufferedImage image, ImageWriteParam settings) throws IOException {
@@ -113,6 +126,7 @@ final class Pictures {
 
     private static byte[] pages(ImageReader reader, boolean keepsResolution) throws IOException {
         int count = reader.getNumImages(true);
+        if (count == 0) throw new HeldBack(Verdict.NOT_CLEANED);
         long pixels = 0;
         for (int page = 0; page < count; page++) pixels += (long) reader.getWidth(page) * reader.getHeight(page);
         if (pixels > MAX_PIXELS_IN_ALL) throw new HeldBack(Verdict.TOO_LARGE);
@@ -120,6 +134,7 @@ final class Pictures {
         ImageWriteParam settings = writer.getDefaultWriteParam();
         settings.setCompressionMode(ImageWriteParam.MODE_EXPLICIT);
         var bytes = new ByteArrayOutputStream();
+        var checksums = new ArrayList<Long>();
         try (var out = new MemoryCacheImageOutputStream(bytes)) {
             writer.setOutput(out);
             writer.prepareWriteSequence(null);
@@ -133,17 +148,24 @@ final class Pictures {
                     throw new HeldBack(Verdict.OTHER_PICTURE);
                 }
                 if (preview) continue;
+                // Instruments write these. No viewer agrees on how they look.
+                if (number(tags, TIFF.TAG_SAMPLE_FORMAT, 1) == BaselineTIFFTagSet.SAMPLE_FORMAT_SIGNED_INTEGER)
+                    throw new HeldBack(Verdict.OTHER_PICTURE);
                 double across = number(tags, TIFF.TAG_X_RESOLUTION, 1);
                 BufferedImage image =
                         Pixels.square(read(reader, page, "tiff"), across / number(tags, TIFF.TAG_Y_RESOLUTION, across));
-                image = Pixels.packed(Pixels.turn(image, (int) number(tags, TIFF.TAG_ORIENTATION, 1)));
+                image = Pixels.turn(image, (int) number(tags, TIFF.TAG_ORIENTATION, 1));
+                checksums.add(PictureCheck.checksum(image));
+                image = Pixels.packed(image);
                 settings.setCompressionType(image.getType() == BufferedImage.TYPE_BYTE_BINARY ? "CCITT T.6" : "ZLib");
                 writer.writeToSequence(
                         new IIOImage(image, null, keepsResolution ? resolutionOf(tags) : null), settings);
             }
             writer.endWriteSequence();
         }
-        return bytes.toByteArray();
+        byte[] copy = bytes.toByteArray();
+        PictureCheck.checkPages(checksums, copy);
+        return copy;
     }
 
     /** Of the page once its pixels are square. */
@@ -167,7 +189,16 @@ final class Pictures {
 
     static BufferedImage decode(ImageReader reader, int page) throws IOException {
         if ((long) reader.getWidth(page) * reader.getHeight(page) > MAX_PIXELS) throw new HeldBack(Verdict.TOO_LARGE);
-        return reader.read(page);
+        var complaints = new ArrayList<String>();
+        IIOReadWarningListener listener = (_, complaint) -> complaints.add(complaint);
+        reader.addIIOReadWarningListener(listener);
+        BufferedImage image = reader.read(page);
+        reader.removeIIOReadWarningListener(listener);
+        for (String complaint : complaints) {
+            if (!HARMLESS.matcher(complaint).find())
+                throw new HeldBack(Verdict.NOT_CLEANED).because("cause_complaint", complaint);
+        }
+        return image;
     }
 
     private static BufferedImage read(ImageReader reader, int page, String ending) throws IOException {

@@ -66,6 +66,7 @@ public final class Scratch {
                     Verdict.NO_CLEANER, command.getFirst().equals("ffprobe") ? "ffmpeg" : command.getFirst());
         }
         String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (printed.startsWith("Unrecognized option 'fps_mode")) throw new HeldBack(Verdict.NO_CLEANER, "ffmpeg 5.1");
         if (process.onExit().join().exitValue() != 0) throw new IOException(command.getFirst() + " failed");
         return printed;
     }

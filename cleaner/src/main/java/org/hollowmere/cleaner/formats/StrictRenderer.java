@@ -3,6 +3,7 @@ package org.hollowmere.cleaner.formats;
 import java.awt.BasicStroke;
 import java.awt.Color;
 import java.awt.Graphics2D;
+import java.awt.geom.AffineTransform;
 import java.awt.geom.Rectangle2D;
 import java.awt.image.BufferedImage;
 import java.io.IOException;
@@ -27,7 +28,9 @@ import org.apache.pdfbox.pdmodel.PDPage;
 import org.apache.pdfbox.pdmodel.common.PDRectangle;
 import org.apache.pdfbox.pdmodel.font.PDFont;
 import org.apache.pdfbox.pdmodel.font.PDType3CharProc;
+import org.apache.pdfbox.pdmodel.font.PDType3Font;
 import org.apache.pdfbox.pdmodel.font.PDVectorFont;
+import org.apache.pdfbox.pdmodel.graphics.color.PDColor;
 import org.apache.pdfbox.pdmodel.graphics.form.PDFormXObject;
 import org.apache.pdfbox.pdmodel.graphics.image.PDImage;
 import org.apache.pdfbox.pdmodel.graphics.image.PDInlineImage;
@@ -50,18 +53,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws the pages of a PDF, finely enough to read, and fails where PDFBox would leave out a letter or a mark. */
 final class StrictRenderer extends PDFRenderer {
-    /** Pixels for each point: 200 dots an inch for print, up to 300 for a scan, and up to 600 for the smallest print. */
-    private static final float SCALE = 200 / 72f;
-
-    private static final float SCAN_SCALE = 300 / 72f;
-    private static final float MAX_SCALE = 600 / 72f;
-    private static final float PIXELS_FOR_A_LETTER = 11;
-    private static final double MAX_PIXELS = 100e6;
-
-    /** A picture between these sizes that is packed without loss may be a screenshot. */
-    private static final double MIN_SCREEN_PIXELS = 1e6;
-
-    private static final double MAX_SCREEN_PIXELS = 15e6;
+    /** A page is not drawn again for less than this gain. */
+    private static final double CLOSE_ENOUGH = 1.05;
 
     private static final int PUSH_BUTTON = 1 << 16;
     private static final int MAX_FIELD_DEPTH = 100;
@@ -70,13 +63,16 @@ final class StrictRenderer extends PDFRenderer {
     private final Map<PDFont, BitSet> checked = new HashMap<>();
     private final Set<COSBase> parsed = new HashSet<>();
 
-    /** In points, on the page that is being drawn. */
-    private float smallestLetter;
+    /** Of the page that is being drawn. */
+    private PageScale scale = new PageScale(PDRectangle.A4);
 
+    private AffineTransform toPixels = new AffineTransform();
+    private boolean isFirstDrawing;
     private boolean hasTones;
 
     StrictRenderer(PDDocument document) throws IOException {
         super(document);
+        PdfPictures.emptyUnfitProfiles(document.getDocument());
         fillForm(document.getDocumentCatalog().getAcroForm(null));
     }
 
@@ -89,16 +85,16 @@ final class StrictRenderer extends PDFRenderer {
 
     BufferedImage draw(int index) throws IOException {
         PDPage page = document.getPage(index);
-        PDRectangle size = page.getCropBox();
-        float most = (float) Math.sqrt(MAX_PIXELS / size.getWidth() / size.getHeight());
-        float scale = Math.min(most, scaleForPictures(page));
-        smallestLetter = Float.MAX_VALUE;
+        scale = new PageScale(page.getCropBox());
         hasTones = false;
-        BufferedImage image = renderImage(index, scale, ImageType.RGB, RenderDestination.VIEW);
-        float needed = Math.min(MAX_SCALE, PIXELS_FOR_A_LETTER / smallestLetter);
-        if (needed <= scale) return image;
-        if (most < needed / 2) throw new HeldBack(Verdict.TOO_LARGE);
-        return renderImage(index, Math.min(most, needed), ImageType.RGB, RenderDestination.VIEW);
+        isFirstDrawing = true;
+        double first = scale.guess(pixelsOfLargestPicture(page));
+        BufferedImage image = renderImage(index, (float) first, ImageType.RGB, RenderDestination.VIEW);
+        isFirstDrawing = false;
+        double needed = scale.needed(image, toPixels, index);
+        return needed <= first * CLOSE_ENOUGH
+                ? image
+                : renderImage(index, (float) needed, ImageType.RGB, RenderDestination.VIEW);
     }
 
     /** Whether the page that was drawn last has a picture or a gradient, and not only letters, lines and flat colours. */
@@ -124,8 +120,7 @@ final class StrictRenderer extends PDFRenderer {
         }
     }
 
-    /** As fine as its largest picture would be if that filled the page. */
-    private static float scaleForPictures(PDPage page) {
+    private static double pixelsOfLargestPicture(PDPage page) {
         double pixels = 0;
         if (page.getResources() != null
                 && page.getResources().getCOSObject().getDictionaryObject(COSName.XOBJECT)
@@ -136,9 +131,7 @@ final class StrictRenderer extends PDFRenderer {
                         Math.max(pixels, (double) picture.getInt(COSName.WIDTH, 0) * picture.getInt(COSName.HEIGHT, 0));
             }
         }
-        PDRectangle size = page.getCropBox();
-        return Math.clamp(
-                (float) Math.sqrt(pixels / Math.max(1, size.getWidth() * size.getHeight())), SCALE, SCAN_SCALE);
+        return pixels;
     }
 
     /** A field may hold a value that it leaves to the viewer to draw. */
@@ -160,6 +153,8 @@ final class StrictRenderer extends PDFRenderer {
     }
 
     private final class Drawer extends PageDrawer {
+        private boolean isInLetter;
+
         Drawer(PageDrawerParameters parameters) throws IOException {
             super(parameters);
         }
@@ -167,17 +162,53 @@ final class StrictRenderer extends PDFRenderer {
         @Override
         public void drawImage(PDImage picture) throws IOException {
             hasTones = true;
-            double pixels = (double) picture.getWidth() * picture.getHeight();
-            if (pixels >= MIN_SCREEN_PIXELS && pixels <= MAX_SCREEN_PIXELS && "png".equals(picture.getSuffix())) {
-                float pixel = Math.abs(getGraphicsState()
-                                .getCurrentTransformationMatrix()
-                                .getScalingFactorX())
-                        / picture.getWidth();
-                // Its letters are taken to be as small as a screen's.
-                smallestLetter = Math.min(smallestLetter, (PIXELS_FOR_A_LETTER + 1) * pixel);
-            }
             if (picture instanceof PDInlineImage) checkInlinePictures(getPage());
             super.drawImage(picture);
+            if (!isFirstDrawing || isInLetter) return;
+            PdfPictures.checkShape(picture);
+            scale.addPicture(picture, getGraphicsState().getCurrentTransformationMatrix());
+        }
+
+        @Override
+        public void processPage(PDPage page) throws IOException {
+            toPixels = getGraphics().getTransform();
+            super.processPage(page);
+        }
+
+        @Override
+        public void fillPath(int windingRule) throws IOException {
+            if (isFirstDrawing && !isInLetter) scale.addPath(getLinePath(), true);
+            super.fillPath(windingRule);
+        }
+
+        @Override
+        public void strokePath() throws IOException {
+            if (isFirstDrawing && !isInLetter) scale.addPath(getLinePath(), false);
+            super.strokePath();
+        }
+
+        /** Such a font has no size of its own. The narrowest letters are about a third as wide as their font is high. */
+        @Override
+        protected void showType3Glyph(Matrix place, PDType3Font font, int code, Vector advance) throws IOException {
+            measure(place, font, code, 3 * Math.abs(advance.getX()));
+            isInLetter = true;
+            super.showType3Glyph(place, font, code, advance);
+            isInLetter = false;
+        }
+
+        private void measure(Matrix place, PDFont font, int code, float height) throws IOException {
+            if (!isFirstDrawing) return;
+            // Letters can be read at half of their width.
+            double size = height
+                    * Math.min(
+                            Math.hypot(place.getShearX(), place.getScaleY()),
+                            2 * Math.hypot(place.getScaleX(), place.getShearY()));
+            String meaning = font.toUnicode(code);
+            if (meaning != null && SubstituteFonts.isBlank(meaning)) return;
+            PDColor ink = getGraphicsState().getTextState().getRenderingMode().isFill()
+                    ? getGraphicsState().getNonStrokingColor()
+                    : getGraphicsState().getStrokingColor();
+            scale.addLetter(size, place.transformPoint(height / 4, height / 4), ink.isPattern() ? -1 : ink.toRGB());
         }
 
         @Override
@@ -202,9 +233,7 @@ final class StrictRenderer extends PDFRenderer {
         protected void showFontGlyph(Matrix place, PDFont font, int code, Vector advance) throws IOException {
             // Such as the words that have been recognised in a scan.
             if (getGraphicsState().getTextState().getRenderingMode() == RenderingMode.NEITHER) return;
-            float size = (float) Math.hypot(place.getShearX(), place.getScaleY());
-            // Nobody is meant to read what is under a point.
-            if (size >= 1) smallestLetter = Math.min(smallestLetter, size);
+            measure(place, font, code, 1);
             if (font.isDamaged()) throw new HeldBack(Verdict.LETTERS_MISSING);
             if (font.isEmbedded()) {
                 checkEmbedded(font, code);

@@ -46,7 +46,13 @@ public enum Verdict {
     HIDDEN_PIXELS,
     LETTERS_MISSING,
     /** A PDF of which something other than letters could not be drawn. */
-    NOT_DRAWN;
+    NOT_DRAWN,
+    /** The copy was compared with its original, and does not show or play the same. */
+    DIFFERS,
+    /** The copy has a part that is not on the list of those that it may have. */
+    COPY_KEEPS_PART,
+    /** A PDF with print that would be unreadable in the largest picture that can be made of its page. */
+    SMALL_PRINT;
 
     /** Whether the file may be sent only on its owner's express word. */
     public boolean isHeldBack() {
