@@ -78,6 +78,25 @@ class PlaybackTest {
         clean(withBox(video, "hvc1", asAnIPhoneWrites));
     }
 
+    @Test
+    void wordsAfterACodecsHeaderAreLeftOut() throws IOException {
+        byte[] sound = made(folder, FFMPEG + "-f lavfi -i sine=d=1 -c:a alac a.m4a", "a.m4a");
+        String text = new String(sound, ISO_8859_1);
+        String words = "Mira Quill";
+        int header = text.lastIndexOf("alac");
+        var grown =
+                ByteBuffer.allocate(sound.length + words.length()).put(sound).putInt(header - 4, 36 + words.length());
+        for (String holder : List.of("moov", "trak", "mdia", "minf", "stbl", "stsd", "alac")) {
+            int at = text.indexOf(holder, text.lastIndexOf("moov")) - 4;
+            grown.putInt(at, grown.getInt(at) + words.length());
+        }
+        grown.position(header + 32).put(words.getBytes(ISO_8859_1)).put(sound, header + 32, sound.length - header - 32);
+
+        clean(grown.array());
+
+        assertThat(Files.readString(folder.resolve("copy"), ISO_8859_1)).doesNotContain(words);
+    }
+
     /** Its samples go far past what the copy's can hold. */
     @Test
     void soundThatWouldBeClippedIsHeldBack() throws IOException {

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
- * The header of a video track, which MP4 and Matroska keep apart from its packets (ISO/IEC 14496-15). It may have the same
+ * The header of a track, which MP4 and Matroska keep apart from its packets (ISO/IEC 14496-15). It may have the same
  * messages as the packets, but ffmpeg's filters pass it by.
  */
 final class CodecHeaders {
@@ -18,6 +18,10 @@ final class CodecHeaders {
     private static final int HEVC_LAST_PARAMETER_SET = 34;
     private static final int AV1_FIXED_LENGTH = 4;
     private static final int AV1_SEQUENCE_HEADER = 0x0a;
+    private static final int OPUS_FIXED_LENGTH = 19;
+    private static final int OPUS_CHANNELS = 9;
+    private static final int VP9_FEATURES_LENGTH = 12;
+    private static final int LOSSLESS_SOUND_LENGTH = 36;
     private static final int PIECE = 1 << 20;
 
     private CodecHeaders() {}
@@ -30,6 +34,11 @@ final class CodecHeaders {
                 header.length <= AV1_FIXED_LENGTH
                         || (header[AV1_FIXED_LENGTH] == AV1_SEQUENCE_HEADER
                                 && header.length == AV1_FIXED_LENGTH + 2 + header[AV1_FIXED_LENGTH + 1]);
+            case "opus" ->
+                header.length <= OPUS_FIXED_LENGTH
+                        || header.length == OPUS_FIXED_LENGTH + 2 + (header[OPUS_CHANNELS] & 0xff);
+            case "vp8", "vp9" -> header.length <= VP9_FEATURES_LENGTH;
+            case "alac", "flac" -> header.length <= LOSSLESS_SOUND_LENGTH;
             default -> true;
         };
     }
