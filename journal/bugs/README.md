@@ -363,6 +363,7 @@ Written by `scripts/journal-index`.
 - [The chat did not tell of a lost message if the next post was discarded](gap-is-dropped-with-its-post.md)
 - [A gap was not told if only a repeat followed it](gap-is-lost-behind-a-repeat.md)
 - [Garbage filled the larger heap](garbage-fills-heap.md)
+- [A grey scan with an RGB profile arrived garbled](grey-scan-arrives-garbled.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
 - [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
 - [A command that started with its network could call nobody for twelve minutes](guards-of-a-forming-network.md)
@@ -579,6 +580,7 @@ Written by `scripts/journal-index`.
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
 - [A PDF form's ticked box arrived blank, and its password in the clear](pdf-form-loses-its-ticks.md)
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
+- [A photographed page was enlarged eight times](photographed-page-swells.md)
 - [A source could send their phrase as a message, unwarned](phrase-is-sent-as-a-message.md)
 - [`ping` failed while every slot stood aside](ping-fails-while-a-server-is-down.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
@@ -682,6 +684,7 @@ Written by `scripts/journal-index`.
 - [Under a revoked token, a keyed backlog could not be acknowledged](revoked-backlog-cannot-be-emptied.md)
 - [A revoked token's drop could not be acknowledged to its end](revoked-drop-cannot-be-acked.md)
 - [A revoked token's drop could not be emptied](revoked-drop-cannot-be-emptied.md)
+- [A rewritten file looked like the original at the desk](rewritten-file-looks-like-the-original.md)
 - [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
 - [Commands that hold keys can dump core](routers-can-dump-core.md)
@@ -762,6 +765,7 @@ Written by `scripts/journal-index`.
 - [Six small faults that testers had only read](small-leads-of-the-clients.md)
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
 - [Where long packets vanish, a failed message is blamed on the peer](small-mtu-is-blamed-on-the-peer.md)
+- [Print under a point became a smear](small-print-is-unreadable.md)
 - [The UDP socket does not notice a capped buffer, or a card that refuses runs](socket-ignores-what-the-kernel-says.md)
 - [SOCKS and `browse` ignored an invitation that its site had not signed](socks-ignores-a-forged-invitation.md)
 - [A source dialled every floodfill, the newsroom's own host too](source-dials-floodfills.md)
@@ -875,7 +879,9 @@ Written by `scripts/journal-index`.
 - [A spare folder that had outnumbered a removal under version 2 brought the journalist back](version-2-hirings-unlisted.md)
 - [A lower roster of a spare folder brought back a host that version 2 had removed](version-2-lower-spare-adds-host.md)
 - [After the whole network's time has gone back, a restart is slow](versions-ahead-of-the-clock.md)
+- [A cleaned video had no picture](video-arrives-without-picture.md)
 - [A cleaned recording kept its encoder's words, and what was trimmed off](video-header-keeps-sei.md)
+- [A cleaned video kept its colour profile](video-keeps-its-profile.md)
 - [A cleaned video showed what was masked or cropped away](video-uncovers-what-was-masked.md)
 - [A visitor's router behaved as a server](visitor-was-no-client.md)
 - [Only advice kept a source's next visit away from those who saw the last](visits-follow-too-closely.md)

@@ -69,6 +69,7 @@ Written by `scripts/journal-index`.
 - [A floodfill that is full of junk](netdb-junk.md)
 - [Floodfills that appoint themselves](netdb-promotion.md)
 - [Knowing the floodfills, the relays and the time](netdb-table.md)
+- [Check each copy before it leaves](newsroom-checking-copies.md)
 - [Cleaning builds a new file from what is known to be content](newsroom-cleaning.md)
 - [Sources and desks on the store](newsroom-clients-on-the-store.md)
 - [The newsroom's fault search](newsroom-fault-search.md)
