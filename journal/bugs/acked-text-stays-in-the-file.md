@@ -9,6 +9,4 @@ After a restart, a mailbox with one copy stores a resend whose original is deep 
 
 **Mended for what a reader has reached.** The original's ack erases the data of such a resend, and one that a reader reaches later is erased then.
 
-**What is left.** A resend that no reader has reached keeps its text meanwhile. To find it, the first ack of each run would have to wait for the whole file to be read, or the file would need an index of keys. Neither was built.
-
-**Fixed** by [mail as facts](../decisions/mail-as-facts.md). A run indexes its file's letters as it starts, and an ack of a key sweeps all its copies before the reply.
+**Fixed** by [mail as facts](../decisions/mail-as-facts.md). A run meets all of its file's letters at its start, and an ack that makes a key done waits for that. The file is then swept before the reply.

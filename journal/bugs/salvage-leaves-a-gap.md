@@ -16,4 +16,4 @@ An online backup command would prevent torn copies. It is a feature, and was not
 **A second reader agrees that no fix is left.** The test overwrites the only copy of a message's bytes, so only a second copy could pass it, which is what hosts are.
 The loss is not silent. At ca6302b1, of 100 mailboxes with a flipped bit, a zeroed sector or a stale page, 13 lost mail, and each of those had a new `unbroken_since`.
 
-**The gap is now told**, since [mail as facts](../decisions/mail-as-facts.md). A file's parcels name their predecessors, so the message after a lost one has `gap`. Parcels that earlier releases stored name none, and the loss of a stream's last messages has no successor. For those there is only the new `unbroken_since`.
+**The reader is now told where.** A file's parcels name their predecessors, so the message behind a lost one has `gap`. That cannot show the loss of a stream's last parcel, or of one that an earlier release stored before its successor. `restored` still warns of those.
