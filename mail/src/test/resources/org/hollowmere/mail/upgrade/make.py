@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """make.py CHECKOUT OUT: has that checkout's routers fill a mailbox, kills its router, and keeps the files in OUT.
 
-The folders beside this script were made by the commits that they are named for. OldMailTest and OldRecordsTest read them.
+The folders beside this script were made by the commits that they are named for. Old*Test read them.
 """
 
 import base64
