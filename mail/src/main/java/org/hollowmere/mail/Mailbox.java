@@ -336,7 +336,7 @@ public final class Mailbox implements Destination.Listener {
         List<String> queued = groupCommit.queuedReadersLabels();
         boolean mayCall = sleep.isOnline() || !isWarm;
         StorageJobs.Job<List<String>> job = store -> {
-            store.setDropOpen(true);
+            if (mayCall) store.setDropOpen(true); // Otherwise the next call does.
             return asker.pass().readersLabels(limit, mayCall);
         };
         Consumer<List<String>> onFound = labels -> {
@@ -351,7 +351,6 @@ public final class Mailbox implements Destination.Listener {
 
     /** With no reader it only greets its hosts, or its guards could tell when an application runs. */
     private void onOnline() {
-
         jobs.onOnline();
         if (cursor != null) cursor.poll();
         else if (jobs.store() != null) probe();

@@ -252,7 +252,9 @@ final class DrawnMailStory {
         List<MailModel.Showing> shown = pick(latest(readers)).shown;
         if (mischief.isSteady()) {
             // Such an ack passes over keyed mail, and leaves most of that for the judge to miss.
-            shown = shown.stream().filter(it -> it.copy().mail.key.isEmpty() && it.seq() > 0).toList();
+            shown = shown.stream()
+                    .filter(it -> it.copy().mail.key.isEmpty() && it.seq() > 0)
+                    .toList();
             if (shown.isEmpty()) return;
         }
         for (int count = random.nextInt(1, 4); count > 0; count--) router.ack(pick(shown));
