@@ -96,6 +96,13 @@ class MailSearchTest {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
+    /** journal/measurements/mail-search-on-facts.md has their causes. */
+    @ParameterizedTest
+    @ValueSource(longs = {300032})
+    void storiesThatFailedWhenMailBecameFacts(long seed) throws Exception {
+        World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
+    }
+
     @Test
     void aHostThatSignsForAMessageAndDeniesItCannotHaveItMadeVoid() throws Exception {
         World.run(Seeds.of(1), world -> {

@@ -1,6 +1,7 @@
 package org.hollowmere.mail.hosts;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public final class Move {
     /** The version of a try's record in the file. */
     private enum Stage {
         BEGUN,
-        /** Its upload is whole, and its mark may exist. */
+        /** Its upload is whole, and its mark may exist. The record says how far the upload went. */
         FROZEN,
         /** Its letters are being erased, so it has brought nothing, even if its mark turns up. */
         ABANDONED,
@@ -68,9 +69,14 @@ public final class Move {
      * before. Otherwise the file can be deleted.
      */
     public Optional<StorageFailure> run(Freezer freezer) throws StorageFailure {
+        var uploaded = new HashMap<Position, byte[]>();
         file.forEachPage(Section.MARKS, items -> {
-            for (Item item : items) tries.put(item.name().position(), Stage.values()[Math.clamp(item.version(), 0, 3)]);
+            for (Item item : items) {
+                tries.put(item.name().position(), Stage.values()[Math.clamp(item.version(), 0, 3)]);
+                uploaded.put(item.name().position(), item.body());
+            }
         });
+        var brought = new ArrayList<byte[]>();
         for (Position earlier : List.copyOf(tries.keySet())) {
             Stage stage = tries.get(earlier);
             if (stage == Stage.FROZEN) {
@@ -78,6 +84,7 @@ public final class Move {
                 // This file may be a copy of a frozen one, and have had mail since, so it is moved again in any case.
                 if (end(earlier)) {
                     hasEnded = true;
+                    brought.add(uploaded.get(earlier));
                     continue;
                 }
             }
@@ -89,6 +96,7 @@ public final class Move {
         long began = Math.max(hosts.hosts.networkTime() / 1000, hosts.newestEpoch() + 1);
         Position move = Position.ofMove(began, Platform.current().random().nextLong());
         note(move, Stage.BEGUN);
+        byte[] extent;
         try (var known = new MovedMail(new Scratch());
                 Rows facts = new Scratch()) {
             known.load(
@@ -96,14 +104,16 @@ public final class Move {
                     tries.keySet().stream()
                             .filter(it -> tries.get(it) == Stage.ERASED)
                             .toList());
+            brought.forEach(known::addExtent);
             upload(move, known, facts);
             eraseLeftovers(known);
+            extent = known.extent();
         } catch (StorageFailure e) {
             if (!e.isRefusal()) throw e;
             tryToAbandon(move);
             return Optional.of(e);
         }
-        note(move, Stage.FROZEN);
+        note(move, Stage.FROZEN, extent);
         freezer.freeze();
         if (!end(move)) throw StorageFailure.congested();
         return Optional.empty();
@@ -221,7 +231,11 @@ public final class Move {
     }
 
     private void note(Position move, Stage stage) throws StorageFailure {
-        file.write(List.of(new Item(Marks.endOfMove(move), stage.ordinal(), new byte[0])));
+        note(move, stage, new byte[0]);
+    }
+
+    private void note(Position move, Stage stage, byte[] extent) throws StorageFailure {
+        file.write(List.of(new Item(Marks.endOfMove(move), stage.ordinal(), extent)));
         tries.put(move, stage);
     }
 

@@ -47,6 +47,9 @@ final class MovedMail implements AutoCloseable {
     /** For each writer, the count up to which a file that has moved has had its parcels. Those that it lacked were acknowledged. */
     private final Map<Long, Long> reaches = new HashMap<>();
 
+    /** For each writer, the count of its last parcel that this move has met. */
+    private final Map<Long, Long> met = new HashMap<>();
+
     private WireWriter unwritten = new WireWriter();
     private long copies;
     private boolean hasHadMove;
@@ -83,12 +86,25 @@ final class MovedMail implements AutoCloseable {
         });
     }
 
+    /** How far this move has come in its file. The file keeps it, so a second try knows it whatever a host hides. */
+    byte[] extent() {
+        var list = new WireWriter();
+        met.forEach((writer, count) -> list.i64(writer).i64(count));
+        return list.toBytes();
+    }
+
+    /** Takes the {@link #extent} of an earlier try that has ended. */
+    void addExtent(byte[] extent) {
+        load(REACHES, extent);
+    }
+
     boolean hasHadMove() {
         return hasHadMove;
     }
 
     /** The parcel without the messages that have moved before, unless all have. It may be asked once for each. */
     Optional<Parcel> without(Parcel parcel) {
+        met.merge(parcel.position().writer(), parcel.position().count(), Math::max);
         if (parcel.position().count() <= reaches.getOrDefault(parcel.position().writer(), 0L)) return Optional.empty();
         int moved = 0;
         for (int i = 0; i < parcel.letters().size(); i++) {
