@@ -253,6 +253,9 @@ final class Planner {
                     shownAs = name;
                 else shownAs = alone(part);
             }
+            // Alone, it would overtake what the ack hides, which may yet prove to be unread.
+            boolean overtakes = shownAs != null && pick == null && place != Standing.UNREAD;
+            if (overtakes && facts.unprovenAck(name.stream(), name.seq()) != null) return new Obstacle.ThirdHost();
             if (shownAs != null) {
                 shownKeys.computeIfAbsent(key.high(), _ -> new ArrayList<>()).add(key);
                 show(part, shownAs, pick != null && !pick.isChosen());

@@ -181,6 +181,22 @@ class ReadingTest {
     }
 
     @Test
+    void aKeyedMessageThatSuchAnAckHidesDoesNotOvertakeItsStream() throws Exception {
+        hosts.hasLiar = true;
+        var one = new Run(hosts, 1);
+        one.storeAnswer(1, "q", "one", "two");
+        one.read();
+        one.ack("q", 1);
+        new Run(hosts, 0).storeAnswer(2, "q", "unread", "k");
+        var third = new Run(hosts, 0);
+        assertThat(third.ack("q", 1)).isEqualTo(Acks.Result.DONE);
+
+        assertThat(third.read()).isEmpty();
+        assertThat(third.reading.lacksLetter()).isTrue();
+        assertThat(run().read()).containsExactly("unread", "k");
+    }
+
+    @Test
     void aLaterUseOfALabelDoesNotUndoItsAck() throws Exception {
         var run = new Run(hosts, 0);
         run.storeAnswer(1, "q", "first");
