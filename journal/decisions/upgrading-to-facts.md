@@ -15,7 +15,7 @@ A file and hosts share that code, `upgrade.OldRecords`. Files of earlier release
 | An expired letter's erasure still counts as its ack | The first draft took expiry first, and showed a false `gap` in seed 50153. The old release left no other trace |
 | The later of two streams with one label is written again, with an asker | An ack now outlives its letter, and would reach both. The first releases could store such a pair. Both then come under labels of the router's |
 
-A new mailbox pays for it once: four more round trips in its first `open`, and a wait for the third host if that is down.
+A new mailbox pays for it once, in its first `open`: a few more round trips, and a wait for the third host if that is down. That was not measured.
 
 ## How it was tested
 
@@ -27,7 +27,7 @@ A new mailbox pays for it once: four more round trips in its first `open`, and a
 | 50561 | An old move was killed between its parcels and their fingerprints. The new move uploaded them again, and both were shown. It now erases such twins |
 | 50335 | A new move came before the upgrade, whose pick then preferred a resend in the drop to what the file had shown |
 
-`UpgradeStoriesTest` keeps those, and the first of 189 small stories that failed without each part:
+`UpgradeStoriesTest` keeps those, and the first small story that failed without each part:
 
 | without | seed |
 | --- | --- |
@@ -36,8 +36,9 @@ A new mailbox pays for it once: four more round trips in its first `open`, and a
 | picks | 50133 |
 | skips | 50105 |
 | the order of pins | 50774 |
+| the old uses of labels | 50287 |
 
-None of the 189 failed without the labels, or without the name of a copy that was shown alone. `OldRecordsTest` covers labels in a file. Nothing covers the old uses of labels, or that name.
+None failed without the labels' text, which `OldRecordsTest` covers in a file. None of 600 failed without the name of a copy that was shown alone, and nothing else covers that.
 
 On real processes, three kinds of mailbox kept 244 unread messages with their labels and keys, and the 288 that came between the releases. Every router was killed, and the mailboxes' seven times as they started.
 

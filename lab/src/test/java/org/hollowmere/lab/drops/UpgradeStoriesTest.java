@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Tag("slow")
 class UpgradeStoriesTest {
-    static final List<Long> SEEDS = List.of(50133L, 50003L, 50019L, 50105L, 50153L, 50335L, 50561L, 50774L);
+    static final List<Long> SEEDS = List.of(50133L, 50003L, 50019L, 50105L, 50153L, 50287L, 50335L, 50561L, 50774L);
 
     @ParameterizedTest
     @FieldSource("SEEDS")

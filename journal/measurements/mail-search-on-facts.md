@@ -1,0 +1,44 @@
+# The mailbox's search, before and after facts
+
+[The search](../../docs/lab.md#the-mailboxs-fault-search) was given a lying host, wrong clocks and a stricter judge, and then run on [mail as facts](../decisions/mail-as-facts.md) while that was written. All of it is simulated.
+
+## Misses
+
+- **The aim was 30,000 clean seeds on one commit. FINAL**
+- **A seed is no faster than before:** about a second of one core. The script now uses every core.
+- **On the old code, no seed was seen to [split an election](../bugs/liar-splits-an-election.md).** The liar lost mail there in other ways. The same fault, put into the new code, is found.
+- The judge and the upgrade have one author.
+
+## Does it find what is known?
+
+| code | stories | failed |
+| --- | --- | --- |
+| `d22bac8e`, which has the old mail | 400 of every kind | 41. In 35 a message changed its name, and in 6 a liar lost or hid one |
+| the same | 160 in which a liar denies all, while the other hosts stay apart | 30 skipped a message. Of another 150, 3 lost one for good |
+| the new code, changed so that two hosts count as three | 240 of those | 13 |
+
+## What it found in the new code
+
+About 9,000 seeds ran on the first versions, and 1,500 stories [across an upgrade](../decisions/upgrading-to-facts.md#how-it-was-tested). The drawing of stories changed meanwhile, so most of these seeds now tell others. Every fault is mended.
+
+| seed | what happened | why |
+| --- | --- | --- |
+| 21636 | **An answer was lost** | A label's use was dated as its letter. After a late showing the floor erased it, so an old ack could reach the label's next stream |
+| 120097 | **An answer was lost** | A connection remembered acks by their label's text. An old one hid a new stream's answer, which the next ack erased |
+| 26250 | Acknowledged mail came again | A slow wall clock dated a listing so early that the run forgot all its facts |
+| several | A message came again after its ack | A skip was written where an ack had come first, and undid it |
+| several | The same | An ack of the router's own failed parcel was taken to name nothing |
+| 50003 | A message changed its name, with no fault | Two picks waited for each other, and one was given up |
+| 300032 | A message came twice on one connection | A move was repeated beside a liar, who hid what the first try had brought. The file now notes that |
+| 304114 | A keyed message overtook its stream | A liar hid a label's earlier use, so an old ack covered the stream until the third host was heard. The message was shown alone meanwhile, and now waits |
+
+The last two came once in about 500 stories, after 5,000 had missed them, since the stories that need a steady liar were added late. So rarer faults are likely to remain.
+
+## What the judge excuses
+
+Each is a limit that [the socket's page](../../docs/application-socket.md) states.
+
+- After a lie: repeats and other names on later connections, and a deletion that misses a hidden letter.
+- After full disks: a copy that had no receipt may be replaced by its resend.
+- Under a label that is used again, an ack from any connection but the asker's may be refused.
+- 10 s at a letter's expiry, for clocks.
