@@ -96,6 +96,20 @@ class MailStoreTest extends MailStories {
         assertThat(texts()).containsExactly("message 0", "message 1", "message 2");
     }
 
+    /** The floor is then above the epoch of new parcels, and says nothing of them. */
+    @Test
+    void aRepeatIsNotAcknowledgedPastUnreadMailAfterTheClockHasGoneBack() throws Exception {
+        store.warmUp();
+        store(stored("first", 0, "read"));
+        removeAll(48 * HOUR);
+        store(stored("b", 0, "unread"));
+        store(Mail.withKey(stored("a", 0, "original"), "key"), Mail.withKey(stored("b", 1, "repeat"), "key"));
+
+        readAndRemove("a", 0);
+
+        assertThat(texts()).containsExactly("unread");
+    }
+
     @Test
     void theReaderIsToldOfThatGap() throws Exception {
         salvageTheSecondOfThree();

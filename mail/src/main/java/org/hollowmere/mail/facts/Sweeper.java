@@ -230,8 +230,13 @@ public final class Sweeper {
         /** Whether all before it is acknowledged, and no message without a key is left in it. */
         boolean hasOnlyRepeatsLeft(Header letter) {
             if (letter.lastUnkeyed() >= 0) return reaches(letter, letter.lastUnkeyed(), false);
+            if (positions.contains(letter.previous())) return true;
+            // A file takes parcels below its floor, so that proves nothing of one that is there.
+            for (Header it : inventory.letters(letter.stream(), inventory.highestAck(letter.stream()) + 1)) {
+                if (it.last() >= letter.first()) break;
+                if (!positions.contains(it.position())) return false;
+            }
             return letter.previous().equals(Position.START)
-                    || positions.contains(letter.previous())
                     || Planner.isPassed(
                             facts,
                             new MessageName(letter.stream(), letter.first()),
