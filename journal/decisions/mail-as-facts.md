@@ -49,7 +49,7 @@ Closing it takes a listing after each answer's write, and so a round trip more f
 
 ## Evidence
 
-- `facts.pml` holds in 23,153,980 states, and with a liar in 2,964,070. All 12 of its mutations fail. All 29 of the random model's do.
+- `facts.pml` holds in 23,153,980 states, and with a liar in 2,964,070. All 12 of its mutations fail. All 30 of the random model's do.
 - `RandomStoriesTest` runs the Java of `mail.facts` on fake hosts, about 250 stories a second. Its first 60,000 found a letter that waited for two picks in turn, and was asked about only once. It also found three ways in which room was freed late. It found no loss and no repeat.
 - A file of 200,000 unread messages, on a machine with twice as much load as cores: meeting all letters at a start took 2.1 s without keys, and 14.8 s with them. Reading them took 3.8 s and 13.8 s.
 

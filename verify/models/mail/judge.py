@@ -29,6 +29,7 @@ class Judge:
         self.showings, self.sent_seq = collections.defaultdict(list), {}
         self.meant, self.final, self.final_seq, self.names, self.lone = set(), {}, {}, {}, set()
         self.alone, self.racing = {}, []
+        self.gone_past: set[tuple[Reader, str]] = set()
 
     def check(self, holds: object, otherwise: str, subject: object) -> None:
         if not holds:
@@ -91,6 +92,8 @@ class Judge:
             }
             # And one who hides a label's use can hold back what an old ack of that label seems to name.
             held |= {self.mail(stream, i) for i in range(seq) if self.w.has_liar and self.is_reused(letter)}
+            # Where picks wait for each other, one comes after what follows its repeat.
+            held |= {key for who, key in self.gone_past if who is reader}
             missing = [i for i in range(since + 1, seq) if self.mail(stream, i) not in had | self.meant | held]
             self.check(
                 not missing or (gap and all(self.has_expired(self.letter_of[stream, i]) for i in missing)),

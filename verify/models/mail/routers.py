@@ -25,6 +25,7 @@ class Reader(Client):
         self.next, self.gap, self.taken = collections.defaultdict(int), set(), set()
         self.shown_keys, self.shown, self.labels, self.asked = set(), [], {}, {}
         self.credit, self.is_idle = 0, False
+        self.waits_for_picks: set[str] = set()
         self.is_held_up, self.has_unproven_ack, self.proven = False, False, set()
 
     def run(self) -> Task[None]:
@@ -48,6 +49,7 @@ class Reader(Client):
                                 pass
                     # First the picks whose letters are gone, and only then those that wait for each other.
                     gone = frozenset(it for it in overdue if it == "gaps" or it[4] not in self.facts.letters)
+                    self.waits_for_picks.clear()
                     for stage in (frozenset(), overdue if rules.mutation == "GIVE_UP_IN_ANY_ORDER" else gone, overdue):
                         self.is_idle = began == self.w.day and not (yield from self.step(stage))
                         if not self.is_idle:
@@ -85,11 +87,16 @@ class Reader(Client):
                     how = None
                 elif top is None or top[1:4] == (IN, stream, seq):
                     how = f"key-{stream}-{seq}" if is_out else IN
+                elif top[1] == IN and top in overdue and self.will_come(top, position):
+                    self.w.judge.gone_past.add((self, key))
+                    verdicts.append((seq, key, None))
+                    continue
                 elif top[1] != IN or top in overdue or rules.mutation == "NO_WAIT_FOR_PICK":
                     how = top[1] if top[1] != IN and rules.mutation != "NEW_NAME_ALONE" else f"key-{stream}-{seq}"
                     if rules.mutation == "SKIP_REJOINS" and not is_out:
                         how = IN
                 else:
+                    self.waits_for_picks.add(stream)
                     break
                 here.add(key)
                 verdicts.append((seq, key, how))
@@ -103,6 +110,12 @@ class Reader(Client):
                 if overdue or self.w.rng.random() < 0.4:
                     break
         return page
+
+    def will_come(self, pick: Any, position: dict[str, int]) -> bool:
+        """Rule 4. A picked copy that only waits for other picks keeps its name, and the reader goes past its repeat."""
+        _, _, stream, seq, letter, _ = pick
+        is_ahead = letter in self.facts.letters and position.get(stream, 0) <= seq
+        return is_ahead and stream in self.waits_for_picks and rules.mutation != "RENAME_IN_DEADLOCK"
 
     def needs_third_host(self, letter: Letter) -> bool:
         """Rule 7. An ack of this letter would make final what an unproven ack hides, unless it depends on the same

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from hosts import Client
 from judge import Broken
-from records import Key
+from records import IN, Key
 from routers import File, Reader, Writer, sweep
 from world import World
 
@@ -218,7 +218,22 @@ def a_key_outlives_its_letter() -> None:
     s.expect(0)
 
 
+def picks_wait_for_each_other() -> None:
+    s = Story()
+    s.post("one", "k1", "k2")
+    s.post("other", "k2", "k1")
+    client = Client(s, 0)
+    for stream, mine, repeat in (("one", "k1", "k2"), ("other", "k2", "k1")):
+        letter = s.streams[stream].letters[0]
+        entries = ((0, mine, IN), (1, repeat, None))
+        s.start(client, client.call({("pick", *letter.id[1:]): ((0, 0, 1), (letter.id, letter.stream, True, entries))}))
+        s.judge.names[mine] = ("in-" + letter.stream, 0, letter.stream)
+    s.settle()
+    s.expect(2)
+
+
 STORIES = [
+    picks_wait_for_each_other,
     a_key_outlives_its_letter,
     a_liar_hides_that_a_label_was_used,
     what_follows_is_shown_under_another_label,

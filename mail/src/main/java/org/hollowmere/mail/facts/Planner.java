@@ -248,8 +248,9 @@ final class Planner {
             MessageName shownAs = null;
             if (standing == Standing.UNREAD && !isShown(key)) {
                 if (pick != null && !pick.name().equals(pick.shownAs())) shownAs = pick.shownAs();
-                else if (pick != null && !isPicked && isAwaited(pick)) return new Obstacle.OtherCopy(pick);
-                else if (place == Standing.UNREAD && (pick == null || isPicked) && !facts.isSkipped(name))
+                else if (pick != null && !isPicked && isAwaited(pick)) {
+                    if (!progress.hasGivenUp(pick, true)) return new Obstacle.OtherCopy(pick);
+                } else if (place == Standing.UNREAD && (pick == null || isPicked) && !facts.isSkipped(name))
                     shownAs = name;
                 else shownAs = alone(part);
             }
@@ -275,7 +276,7 @@ final class Planner {
         /** Whether this connection may yet come to that copy. */
         boolean isAwaited(Facts.Copy pick) {
             Place there = places.computeIfAbsent(pick.name().stream(), progress::placeIn);
-            return pick.letter().compareTo(there.letter()) > 0 && !progress.hasGivenUp(pick);
+            return pick.letter().compareTo(there.letter()) > 0 && !progress.hasGivenUp(pick, false);
         }
 
         MessageName alone(StoredLetter.Part part) {

@@ -22,7 +22,7 @@ final class Progress {
 
     private record Absent(long stream, Position letter, FactStore.Finding.Missing why) {}
 
-    private record GivenUp(Position letter, long rank) {}
+    private record GivenUp(Position letter, long rank, boolean willCome) {}
 
     private final Table<Place> places;
     private final Table<Key> keys;
@@ -47,7 +47,9 @@ final class Progress {
         absent = space.table(
                 it -> List.of(it.stream, it.letter, (long) it.why.ordinal()),
                 in -> new Absent(in.number(), in.position(), FactStore.Finding.Missing.values()[(int) in.number()]));
-        givenUp = space.table(it -> List.of(it.letter, it.rank), in -> new GivenUp(in.position(), in.number()));
+        givenUp = space.table(
+                it -> List.of(it.letter, it.rank, it.willCome),
+                in -> new GivenUp(in.position(), in.number(), in.flag()));
         given = space.names();
         due = space.numbers();
         stuck = space.numbers();
@@ -119,12 +121,16 @@ final class Progress {
         return it == null ? null : it.why;
     }
 
-    /** That pick's copy will not be shown on this connection, so another must be. False if that was known. */
-    boolean giveUp(Facts.Copy pick) {
-        return givenUp.add(new GivenUp(pick.letter(), pick.rank()));
+    /**
+     * No other copy waits for that pick any more. False if that was known.
+     *
+     * @param willCome whether its copy will be shown on this connection all the same. Otherwise another must be.
+     */
+    boolean giveUp(Facts.Copy pick, boolean willCome) {
+        return givenUp.add(new GivenUp(pick.letter(), pick.rank(), willCome));
     }
 
-    boolean hasGivenUp(Facts.Copy pick) {
-        return givenUp.has(pick.letter(), pick.rank());
+    boolean hasGivenUp(Facts.Copy pick, boolean willCome) {
+        return givenUp.has(pick.letter(), pick.rank(), willCome);
     }
 }

@@ -278,13 +278,13 @@ public final class Reading implements AutoCloseable {
             if (!progress.waiting().has(letter.stream(), letter.position())) next.add(letter);
             return false;
         }
-        if (pick != null) return progress.giveUp(pick);
+        if (pick != null) return progress.giveUp(pick, false);
         // A sender can name any letter as its predecessor.
         Finding.Missing why = finding instanceof Finding.Missing it ? it : Finding.Missing.NEVER_STORED;
         return progress.onAbsent(stream, waits.letter().previous(), why);
     }
 
-    /** Picks that wait for each other, or for a letter that cannot be had, are given up last, and one at a time. */
+    /** Last, and one at a time. A pick that only waits for other picks will come. One behind a missing letter may not. */
     private boolean giveUpDeadlock() {
         return ledger.think(_ -> {
             for (var streams = deadlocked.entrySet().iterator(); streams.hasNext(); ) {
@@ -293,7 +293,7 @@ public final class Reading implements AutoCloseable {
                 long stream = it.getKey();
                 streams.remove();
                 if (progress.hasShown(pick.key()) || !progress.waiting().has(stream)) continue;
-                progress.giveUp(pick);
+                progress.giveUp(pick, deadlocked.containsKey(pick.name().stream()));
                 progress.due().add(stream);
                 return true;
             }

@@ -139,7 +139,7 @@ public final class OldRecords implements AutoCloseable {
         if (isRemote) pins.meet(letter);
     }
 
-    /** @param lastOldMail letters that were sent after this are known only to readers that write facts */
+    /** Letters that were sent after {@code lastOldMail} are known only to readers that write facts */
     public void writeTo(PageReader to, long lastOldMail) throws StorageFailure {
         var out = new FactWriter(to);
         writeKeys(out);

@@ -221,7 +221,7 @@ class ReadingTest {
     }
 
     @Test
-    void picksThatWaitForEachOtherAreGivenUp() throws Exception {
+    void picksThatWaitForEachOtherKeepTheirNames() throws Exception {
         List<StoredLetter> one = List.of(first.send("k1"), first.send("k2"));
         List<StoredLetter> other = List.of(again.send("k2"), again.send("k1"));
         for (StoredLetter last : List.of(one.getLast(), other.getLast())) {
@@ -230,7 +230,11 @@ class ReadingTest {
             hosts.new View().write(List.of(new Fact.Pick(last.position(), last.stream(), 1, 1, List.of(copy))));
         }
 
-        assertThat(run().read()).containsExactlyInAnyOrder("k1", "k2");
+        Run run = run();
+        assertThat(run.read()).containsExactlyInAnyOrder("k1", "k2");
+        assertThat(run.shown)
+                .map(Showing::name)
+                .containsExactlyInAnyOrder(new MessageName(1, 1), new MessageName(2, 1));
     }
 
     @Test
