@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Fields;
@@ -126,7 +127,7 @@ class DropIT {
         String desksDrop;
         try (Client owner = NETWORK.connect(3)) {
             desk = owner.openMailbox("desk", token);
-            desksDrop = owner.drop();
+            desksDrop = Objects.requireNonNull(owner.drop());
         }
         String askersDrop;
         try (Client asker = NETWORK.connect(4)) {

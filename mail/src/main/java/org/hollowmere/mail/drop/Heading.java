@@ -47,7 +47,7 @@ public record Heading(Optional<DropAddress> replyTo, byte[] ticket, byte[] answe
         }
     }
 
-    /** @param label a string or a number */
+    /** For a label, which is a string or a number. */
     public static byte[] ticket(Seed own, Address peer, Object label) {
         var text = new WireWriter().flag(label instanceof Long);
         if (label instanceof Long number) text.i64(number);

@@ -64,7 +64,10 @@ final class Tables implements AutoCloseable {
     private PreparedStatement prepare(String sql) throws SQLException {
         if (connection == null) connection = Scratch.connect(schema);
         PreparedStatement statement = statements.get(sql);
-        if (statement == null) statements.put(sql, statement = connection.prepareStatement(sql));
+        if (statement == null) {
+            statement = connection.prepareStatement(sql);
+            statements.put(sql, statement);
+        }
         return statement;
     }
 }
