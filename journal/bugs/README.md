@@ -4,35 +4,22 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [A mail file can keep an acknowledged message's text in its resend](acked-text-stays-in-the-file.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
-- [A letter that stayed only for a repeat leaves a false `gap` when it expires](false-gap-after-acked-letter.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
-- [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
-- [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
-- [A few stories of hosted mail show an acknowledged message again](letter-comes-again-at-full-hosts.md)
-- [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
-- [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
-- [A failed letter that only one host had room for can come again after its ack](lone-letter-escapes-its-ack.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
-- [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
 - [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
-- [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
-- [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
@@ -59,6 +46,7 @@ Written by `scripts/journal-index`.
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
 - [Readers can be warned of a loss that did not happen](power-cut-counts-as-a-break.md)
+- [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
@@ -74,6 +62,7 @@ Written by `scripts/journal-index`.
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
 - [A very long pipeline to a slow reader is refused sooner](long-burst-is-now-refused.md)
 - [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
+- [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
 - [A stolen key or disk opens what was kept under it](stolen-keys-open-old-mail.md)
 
 ## Fixed
@@ -96,6 +85,7 @@ Written by `scripts/journal-index`.
 - [An ack under a reader's label was ignored if only another router had shown the message](ack-under-readers-label-is-ignored.md)
 - [The key of an acknowledged message was forgotten while its letter had others left](acked-key-forgotten-after-restart.md)
 - [Mail that was acknowledged at another router was shown from the cache](acked-mail-shown-from-cache.md)
+- [A mail file can keep an acknowledged message's text in its resend](acked-text-stays-in-the-file.md)
 - [After an interrupted move, an acknowledged message's resend was shown with no data](acked-tip-comes-again-empty.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
 - [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
@@ -305,6 +295,7 @@ Written by `scripts/journal-index`.
 - [Sources were told untrue things about what the hosts had](false-absence.md)
 - [One floodfill could silence the alarm for stolen keys](false-claim-hides-a-thief.md)
 - [A letter after a long suspend was shown with a gap that was none](false-gap-after-a-suspend.md)
+- [A letter that stayed only for a repeat leaves a false `gap` when it expires](false-gap-after-acked-letter.md)
 - [A desk is warned of a loss that did not happen](false-loss-dated-in-the-future.md)
 - [`not_found` for an address that was online](false-not-found.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
@@ -349,6 +340,7 @@ Written by `scripts/journal-index`.
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
 - [A token that a full disk had refused was never saved](full-disk-forgets-a-hosted-mailbox.md)
 - [Acknowledged mail came again while the hosts could write nothing](full-disk-hides-a-tombstone.md)
+- [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
 - [Full hosts refused the release that would have made room](full-disks-refuse-the-release.md)
 - [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
 - [A full host never copied a removal, and went on admitting that journalist](full-host-misses-a-removal.md)
@@ -376,6 +368,7 @@ Written by `scripts/journal-index`.
 - [One visitor could close a site, and a site could hold its visitor](half-closed-streams.md)
 - [A half-closed upload to a slow but steady reader was reset after five minutes](half-closed-upload-reset.md)
 - [A mailbox that looked at its backup while that was being copied stayed offline](half-copied-mailbox-stays-offline.md)
+- [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
 - [Handshakes had bounds for each destination, and none for the router](handshake-memory.md)
 - [An application that died under back-pressure kept its name](hang-up-under-back-pressure.md)
 - [A source is told that nothing is stored while the hosts keep their tip](held-tip-called-gone.md)
@@ -427,6 +420,7 @@ Written by `scripts/journal-index`.
 - [A kill right after a salvage left the old database in free blocks](kill-leaves-replaced-database.md)
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
+- [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
 - [A call that had been held back was sent when a dead relay's ban lapsed](lapsed-ban-frees-a-call.md)
 - [A large mailbox with one copy refused mail until its file had been checked](large-file-refuses-mail-at-its-start.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
@@ -434,6 +428,7 @@ Written by `scripts/journal-index`.
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
 - [Under a lasting overload, messages timed out and were not refused](lasting-overload.md)
 - [A late ack at one router erased the next answer of another router's reader](late-ack-erases-twins-next-answer.md)
+- [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
 - [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
 - [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
 - [A mailbox showed a message that it had stored too late, if the undo failed](late-batch-outlives-an-error.md)
@@ -450,7 +445,10 @@ Written by `scripts/journal-index`.
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [Someone who had left a group went on getting its messages](leaver-stays-in-the-group.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
+- [A few stories of hosted mail show an acknowledged message again](letter-comes-again-at-full-hosts.md)
+- [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
 - [A desk dated a break wrongly, after a liar had delayed its warning](liar-delays-a-warning.md)
+- [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
 - [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
@@ -462,6 +460,7 @@ Written by `scripts/journal-index`.
 - [`localhost` meant only 127.0.0.1, and SAM refused good clients](localhost-was-only-ipv4.md)
 - [A short lock on the mail file ended a reader that was connecting](locked-mail-ends-its-reader.md)
 - [A host whose disk named only itself was believed at once, and yet said that it had not caught up](lone-host.md)
+- [A failed letter that only one host had room for can come again after its ack](lone-letter-escapes-its-ack.md)
 - [A stream with much to send timed out while new ones got through](long-message-lags-new-streams.md)
 - [Shorter messages could keep a long one waiting until it was refused](long-message-passed-for-ever.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
@@ -499,6 +498,7 @@ Written by `scripts/journal-index`.
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
 - [A router that was running did not load the keys that a move brought](moved-keys-are-not-loaded.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
+- [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
 - [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)

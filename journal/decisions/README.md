@@ -5,6 +5,7 @@ Written by `scripts/journal-index`.
 - [A hundred thousand streams to one address](a-hundred-thousand-streams.md)
 - [Where a source's start goes](a-sources-start.md)
 - [A transfer's first seconds](a-transfers-first-seconds.md)
+- [Matching an answer to its question](answers-through-drops.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
 - [What a bridge tells its operator](bridge-status.md)
@@ -28,6 +29,7 @@ Written by `scripts/journal-index`.
 - [Drops: mail for someone whose router is off](drops.md)
 - [Encrypting the chat's file](encrypting-the-chat.md)
 - [Erasing mail only by acks](erasing-only-by-acks.md)
+- [Facts at hosts: listing them, room for them, and moves](facts-at-hosts.md)
 - [Fail-stop: a router that meets a bug exits](fail-stop.md)
 - [Transfers at the speed of the line](fast-transfers.md)
 - [Newsrooms of format 1 open in place](format-1.md)
@@ -54,6 +56,7 @@ Written by `scripts/journal-index`.
 - [Paying for dials to strangers](link-postage.md)
 - [How a link repairs losses, backs off and gives up](link-repair-and-congestion.md)
 - [Lists of relays took half of the CPU in an outage](lists-in-an-outage.md)
+- [Mail as facts](mail-as-facts.md)
 - [Mailboxes under real power loss](mailbox-power-loss.md)
 - [Mailboxes on the store](mailboxes-on-the-store.md)
 - [Many drops at three hosts](many-drops-at-a-host.md)
@@ -131,6 +134,7 @@ Written by `scripts/journal-index`.
 - [Starting up among relays that drop](tunnel-silent-guards.md)
 - [Which hand-written twins stay](twins-that-stay.md)
 - [Wide inbound tunnels that are never published](unpublished-tunnels-for-transfers.md)
+- [Upgrading a mailbox to facts](upgrading-to-facts.md)
 - [What an ordinary router spends, and where a third of its bytes went](upkeep.md)
 - [Finding out what the uplink carries](uplink-capacity.md)
 - [When a popular destination dies](vanished-destinations.md)

@@ -32,7 +32,7 @@ final class DenyingHost implements RpcTransport.Service {
         static final Denial NONE = new Denial(0, 0, true);
 
         boolean includes(RecordId id) {
-            return (Arrays.hashCode(id.reveal()) ^ salt) * 0x9e3779b9 >>> 30 < quarters;
+            return ((Arrays.hashCode(id.reveal()) ^ salt) * 0x9e3779b9) >>> 30 < quarters;
         }
     }
 
