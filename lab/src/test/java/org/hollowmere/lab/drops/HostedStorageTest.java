@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.mail.box.Parcel;
@@ -98,7 +99,7 @@ class HostedStorageTest {
         }
 
         Finding find(Position letter) throws StorageFailure {
-            return mail.find(List.of(letter)).get(letter);
+            return Objects.requireNonNull(mail.find(List.of(letter)).get(letter));
         }
 
         long millisOf(World.Work work) throws Exception {
@@ -346,7 +347,8 @@ class HostedStorageTest {
 
     private static List<Position> drain(LetterFeed feed) throws StorageFailure {
         var all = new ArrayList<Position>();
-        for (List<StoredLetter> page; !(page = feed.next()).isEmpty(); ) page.forEach(it -> all.add(it.position()));
+        for (List<StoredLetter> page = feed.next(); !page.isEmpty(); page = feed.next())
+            page.forEach(it -> all.add(it.position()));
         return all;
     }
 
