@@ -10,6 +10,7 @@ Written by `scripts/journal-index`.
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
+- [An acknowledged answer comes again if another router uses its label in the same moment](label-reused-during-its-ack.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)

@@ -7,6 +7,7 @@ import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is shown and erased, rule by rule. */
 class ReadingTest {
@@ -205,6 +206,21 @@ class ReadingTest {
 
         run.connect();
         run.storeAnswer(2, "q", "second");
+
+        assertThat(new Run(hosts, 0).read()).containsExactly("second");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/label-reused-during-its-ack.md", withExceptions = AssertionError.class)
+    void notEvenAtAnotherRouterInTheSameMoment() throws Exception {
+        var run = new Run(hosts, 0);
+        var other = new Run(hosts, 0);
+        other.read();
+        run.storeAnswer(1, "q", "first");
+        run.connect();
+        var _ = run.ack("q", 0);
+
+        other.storeAnswer(2, "q", "second");
 
         assertThat(new Run(hosts, 0).read()).containsExactly("second");
     }

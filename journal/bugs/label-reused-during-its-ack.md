@@ -1,0 +1,12 @@
+# An acknowledged answer comes again if another router uses its label in the same moment
+
+    Findings: new
+    Status: open
+    Test: ReadingTest.notEvenAtAnotherRouterInTheSameMoment (expected to fail)
+    Found by: the model in verify/models/mail, and MailSearchTest (seed 424146), at eb07899f
+
+**How it shows.** A program acknowledges an answer under a label that an earlier connection chose, while one host is silent. Within 6 s, a connection at another router gets an answer under the same label. The ack is confirmed, but its message comes again, under a label of the router's. Nothing is lost, and a program that uses each label once never sees it.
+
+**Cause.** Two hosts cannot prove that the label had no other stream, so the ack is void if a use turns up that may be older. The other router has not seen the ack, and clocks may differ by 6 s, so its use may be older.
+
+**Not tried.** A router could list the acks before it stores a label's first answer, which costs a round trip, and still leaves the time that the ack is under way. To withhold the reply until the third host is heard would stop such acks while it is down. [The decision](../decisions/mail-as-facts.md) has the options that lost.
