@@ -48,6 +48,11 @@ Three things are not handled. Each can repeat a message or drop a warning, and n
 - If 4498513b was killed during a move and is upgraded before it ends, a page of messages without keys can be shown twice. One ack covers both copies.
 - A gap that salvage has left is not marked once the file has moved. The mailbox says `restored`.
 
+## On real processes
+
+One run, with each host's folder on a tmpfs. A file with 193 unread keyed messages of 60 kB was moved, and its router was killed five times on the way. All came once, under the names that they had had.
+Other files then took every free block of all three disks, again before each ack. A sender got `peer_full`. The reader was shown those and 60 keyed letters from its drop, and acknowledged the letters one by one, while one host restarted and another was killed. None came again.
+
 ## What hosts pay
 
 `lab busy drops --drops 3000 --callers 64 --routers 4 --rates 50,150 --seconds 15`, on 14 routers and three cores of a busy machine, the two versions in turn. All letters were confirmed.
