@@ -90,6 +90,10 @@ final class Commands {
         boolean isCommand = isOneLine ? line.startsWith("/") || VERBS.contains(verb) : choosesInAnyLine(line);
         if (line.startsWith("//")) {
             say(isOneLine || CHOOSING.contains(verbOf(line.substring(1))) ? line.substring(1) : line);
+        } else if (screen.isInteractive() && TypedPath.looksDragged(visible)) {
+            throw new Problem(
+                    "That is a file's path, which may have your name in it, so nothing was sent.",
+                    "Put /file before it to send the file. To send the path, add a word to it.");
         } else if (!isCommand) {
             say(line);
         } else if (isOneLine || verb.equals("/add")) { // A card may be wrapped.

@@ -29,7 +29,16 @@ final class TypedPath {
     private static final Pattern ANSI_ESCAPE =
             Pattern.compile("\\\\(?:(?<octal>[0-7]{1,3})|x(?<hex>\\p{XDigit}{1,2})|(?<other>.))|[^\\\\]++");
 
+    /** Full paths in quotes, URLs, or a path of Windows. Any other path begins with a slash, as a command does. */
+    private static final Pattern DRAGGED =
+            Pattern.compile("\\$?['\"](/|file:/|[A-Z]:\\\\).*['\"]|((file:/|[A-Z]:\\\\)\\S++ *+)++");
+
     private TypedPath() {}
+
+    /** Whether a line is only what a terminal writes when files are dragged onto it. */
+    static boolean looksDragged(String line) {
+        return DRAGGED.matcher(line).matches();
+    }
 
     /** The first reading that names a file, with the text as it is before all others. Otherwise the likeliest. */
     static Path parse(String typed) throws Problem {
