@@ -67,10 +67,11 @@ public final class Phrase {
         return IntStream.rangeClosed(WORDS, words.size()).anyMatch(end -> isPhrase(words.subList(end - WORDS, end)));
     }
 
-    /** Whether a text has all but two of these words close together, in any order. The rest could be guessed. */
+    /** Whether a text has all but two of these words close together, in any order, or all with no spaces. The rest could be guessed. */
     public boolean isMostlyIn(String text) {
         List<String> own = wordsOf(revealText());
         List<String> words = wordsOf(text);
+        if (String.join("", words).contains(String.join("", own))) return true;
         return IntStream.range(0, words.size())
                 .mapToObj(start -> words.subList(start, Math.min(words.size(), start + 3 * WORDS)))
                 .anyMatch(near -> own.stream().filter(near::contains).count() >= WORDS - 2);

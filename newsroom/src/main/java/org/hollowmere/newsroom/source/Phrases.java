@@ -28,8 +28,10 @@ public final class Phrases {
                 || own.filter(phrase -> phrase.isMostlyIn(text)).isPresent()) throw Text.problem("phrase_in_message");
     }
 
-    /** Text from a page or a PDF can have ligatures, and invisible characters inside its words. */
+    /** Text from a page or a PDF can have ligatures, and invisible characters inside its words. A Turkish keyboard gives İ and ı. */
     private static String plain(String text) {
-        return Normalizer.normalize(text, Normalizer.Form.NFKC).replaceAll("\\p{Cf}", "");
+        return Normalizer.normalize(text, Normalizer.Form.NFKD)
+                .replaceAll("[\\p{Cf}\\p{M}]", "")
+                .replace('ı', 'i');
     }
 }

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.source;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,21 @@ class PhrasesTest {
         assertRefused(String.join(" ", words.subList(2, 9)), Optional.of(OWN));
         assertRefused(String.join(", then ", words.reversed()), Optional.of(OWN));
         assertRefused("x" + WORDS + "x", Optional.of(OWN));
+    }
+
+    @Test
+    void soIsOneWithTheSourcesOwnRunTogether() {
+        assertRefused("#" + WORDS.replace(" ", ""), Optional.of(OWN));
+    }
+
+    /** Its key for i gives İ among capitals, and the key in the place of i gives ı. */
+    @Test
+    void aPhraseFromATurkishKeyboardIsTheSamePhrase() throws Exception {
+        for (String typed : List.of(WORDS.toUpperCase(Locale.of("tr")), WORDS.replace('i', 'ı'))) {
+            assertThat(typed).containsAnyOf("İ", "ı");
+            assertThat(Phrases.parse(typed).revealText()).isEqualTo(WORDS);
+            assertRefused(typed, Optional.empty());
+        }
     }
 
     @Test
