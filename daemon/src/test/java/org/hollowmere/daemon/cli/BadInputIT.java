@@ -94,6 +94,11 @@ class BadInputIT {
     }
 
     @Test
+    void soAreThoseThatABridgeRefuses() throws Exception {
+        expect(2, "listens in public", hollowmere("bridge", "--data", data, "--listen", "0.0.0.0:" + port));
+    }
+
+    @Test
     void withNoHomeDataGoesNowhereByItself() throws Exception {
         Map<String, String> homeless = Map.of("HOME", "", "XDG_DATA_HOME", "", "HOLLOWMERE_JAVA_OPTS", "-Duser.home=?");
         for (String command : List.of("card --listen 127.0.0.1:9", "keys list", "desk list", "testnet status")) {
