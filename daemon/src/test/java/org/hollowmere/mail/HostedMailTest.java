@@ -240,6 +240,7 @@ class HostedMailTest extends MailStories {
     /** Its router was killed while it wrote, and only one host has it. */
     @Test
     void aMessageThatHasBeenShownIsOnTwoHosts() throws Exception {
+        var _ = store.storage().newestEpoch();
         network.tap = (from, to, _) -> {
             if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
         };
@@ -1360,6 +1361,7 @@ class HostedMailTest extends MailStories {
 
     /** The mailbox's router is killed, and only one host has the message. */
     private void leaveOnACutOffHost(Arrival arrival, long time) throws Exception {
+        var _ = store.storage().newestEpoch(); // A run writes nothing until two hosts have told it that.
         network.tap = (from, to, _) -> {
             if (!from.equals(caller) || !to.equals(group.address(0))) throw new IOException("cut");
         };
