@@ -731,11 +731,13 @@ class HostedMailTest extends MailStories {
         reopen();
         for (int i = 0; i < 32; i++) store(stored("a", i, "x".repeat(QUOTA)));
         reopen();
-        var _ = store.storage().newestEpoch();
         var requests = new CopyOnWriteArrayList<Request>();
         network.tap = (from, _, request) -> {
             if (from.equals(caller)) requests.add(parse(request));
         };
+        var _ = store.storage().newestEpoch();
+        Polling.await("the slowest host to be asked too", () -> requests.size() >= 3);
+        requests.clear();
 
         assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
         assertThat(requests).hasOnlyElementsOfType(Request.Put.class).hasSizeLessThanOrEqualTo(3);

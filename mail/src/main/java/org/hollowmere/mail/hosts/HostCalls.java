@@ -80,7 +80,7 @@ final class HostCalls implements AutoCloseable {
     private volatile @Nullable Long fullPageLaggedAt;
     private volatile int fullPageBytes = FULL_PAGE_BYTES;
     private volatile boolean wasSlow;
-    private boolean hasAnswered;
+    private volatile boolean hasAnswered;
 
     HostCalls(RpcTransport network, Token token, Consumer<Token> onAnswered) {
         var format = new MailFormat(token.group());
@@ -225,6 +225,7 @@ final class HostCalls implements AutoCloseable {
             Predicate<Listed> wanted,
             boolean ofAll)
             throws StorageFailure {
+        if (!hasAnswered) confirm(call(shortCalls::greet, patience));
         Page page = call(
                 wait -> longReads.read(
                         selection, part, credential, after, wanted, ofAll ? Patience.all(wait.limit()) : wait),
