@@ -41,6 +41,9 @@ A new mailbox pays for it once, in its first `open`: a few more round trips, and
 None failed without the labels' text, which `OldRecordsTest` covers in a file. None of 600 failed without the name of a copy that was shown alone, and nothing else covers that.
 
 On real processes, three kinds of mailbox kept 244 unread messages with their labels and keys, and the 288 that came between the releases. Every router was killed, and the mailboxes' seven times as they started.
+That was run once from `4498513b`, and twice from `bac96f4a`. In the first of those two, one message to a mailbox that had just been restarted failed at once, and the script did not print why. It may have been `peer_restarted`.
+
+A real router of `4498513b` was also left at a mailbox that a new one opened. Its open connection went on, and its ack counted. Its next connection got `stopped`, with "another version of Hollowmere made it".
 
 ## What it does not keep
 

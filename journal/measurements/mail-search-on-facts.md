@@ -4,7 +4,8 @@
 
 ## Misses
 
-- **The aim was 30,000 clean seeds on one commit. FINAL**
+- **The aim was 30,000 clean seeds on one commit, and no commit has had them.** The longest run had 4,200, at `eb07899f`, and five failed. Three are mended below.
+- **The other two still fail** (424146 and 424360), by [a repeat under a label that two routers use](../bugs/label-reused-during-its-ack.md). The judge does not excuse it.
 - **A seed is no faster than before:** about a second of one core. The script now uses every core.
 - **On the old code, no seed was seen to [split an election](../bugs/liar-splits-an-election.md).** The liar lost mail there in other ways. The same fault, put into the new code, is found.
 - The judge and the upgrade have one author.
@@ -19,7 +20,7 @@
 
 ## What it found in the new code
 
-About 9,000 seeds ran on the first versions, and 1,500 stories [across an upgrade](../decisions/upgrading-to-facts.md#how-it-was-tested). The drawing of stories changed meanwhile, so most of these seeds now tell others. Every fault is mended.
+About 9,000 seeds ran on the first versions, and 1,500 stories [across an upgrade](../decisions/upgrading-to-facts.md#how-it-was-tested). The drawing of stories changed meanwhile, so most of these seeds now tell others. Each of these faults is mended.
 
 | seed | what happened | why |
 | --- | --- | --- |
@@ -28,11 +29,13 @@ About 9,000 seeds ran on the first versions, and 1,500 stories [across an upgrad
 | 26250 | Acknowledged mail came again | A slow wall clock dated a listing so early that the run forgot all its facts |
 | several | A message came again after its ack | A skip was written where an ack had come first, and undid it |
 | several | The same | An ack of the router's own failed parcel was taken to name nothing |
-| 50003 | A message changed its name, with no fault | Two picks waited for each other, and one was given up |
+| 50003, 404373 | A message changed its name, with no fault | Two picks waited for each other, and one was given up |
 | 300032 | A message came twice on one connection | A move was repeated beside a liar, who hid what the first try had brought. The file now notes that |
 | 304114 | A keyed message overtook its stream | A liar hid a label's earlier use, so an old ack covered the stream until the third host was heard. The message was shown alone meanwhile, and now waits |
+| 412495 | **Two messages were lost** from a file | A parcel was stored below the floor, which counted as acknowledged. The erasure of a repeat behind it then covered it |
+| 408615 | A move left its mailbox offline | A host's clock, three days fast, had dated a break ahead, so every upload seemed older than that. The move now asks whether two hosts still have each parcel |
 
-The last two came once in about 500 stories, after 5,000 had missed them, since the stories that need a steady liar were added late. So rarer faults are likely to remain.
+The last four each came once in some thousand stories, so rarer faults are likely to remain.
 
 ## What the judge excuses
 

@@ -110,6 +110,12 @@ public final class HostedRecords implements Records {
                 .toList();
     }
 
+    boolean twoHoldEach(List<Name> names) throws StorageFailure {
+        Receipts receipts = hosts.check(names.stream().map(sealer::id).toList(), HostCalls.NO_CREDENTIAL, true);
+        return IntStream.range(0, names.size())
+                .allMatch(i -> receipts.whole(i).standings().size() > 1);
+    }
+
     boolean isRevoked() throws StorageFailure {
         return shows(Revocation.idFor(sealer.tenant()));
     }

@@ -82,7 +82,7 @@ public final class Move {
             if (stage == Stage.FROZEN) {
                 freezer.freeze();
                 // This file may be a copy of a frozen one, and have had mail since, so it is moved again in any case.
-                if (end(earlier)) {
+                if (isUnbrokenSince(earlier) && end(earlier)) {
                     hasEnded = true;
                     brought.add(uploaded.get(earlier));
                     continue;
@@ -97,6 +97,7 @@ public final class Move {
         Position move = Position.ofMove(began, Platform.current().random().nextLong());
         note(move, Stage.BEGUN);
         byte[] extent;
+        long parcels;
         try (var known = new MovedMail(new Scratch());
                 Rows facts = new Scratch()) {
             known.load(
@@ -105,7 +106,7 @@ public final class Move {
                             .filter(it -> tries.get(it) == Stage.ERASED)
                             .toList());
             brought.forEach(known::addExtent);
-            upload(move, known, facts);
+            parcels = upload(move, known, facts);
             eraseLeftovers(known);
             extent = known.extent();
         } catch (StorageFailure e) {
@@ -115,7 +116,8 @@ public final class Move {
         }
         note(move, Stage.FROZEN, extent);
         freezer.freeze();
-        if (!end(move)) throw StorageFailure.congested();
+        // A host's fast clock can date an old break days ahead, and the frozen file cannot wait so long.
+        if (!((isUnbrokenSince(move) || areHeld(move, parcels)) && end(move))) throw StorageFailure.congested();
         return Optional.empty();
     }
 
@@ -124,13 +126,22 @@ public final class Move {
         return hasEnded;
     }
 
-    /** False if the hosts may no longer have its letters: it is too old, or they have had a break since. */
-    private boolean end(Position move) throws StorageFailure {
-        Name mark = Marks.endOfMove(move);
+    /** False if it has not ended, and the hosts may have lost its letters. */
+    private boolean isUnbrokenSince(Position move) throws StorageFailure {
         hosts.hosts.probe();
-        if (hosts.hosts.unbrokenSince() >= 1000 * move.began() && !hosts.has(mark)) return false;
+        return hosts.hosts.unbrokenSince() < 1000 * move.began() || hosts.has(Marks.endOfMove(move));
+    }
+
+    private boolean areHeld(Position move, long parcels) throws StorageFailure {
+        for (long last = 0; last < parcels; last += Entry.MAX_BATCH)
+            if (!hosts.twoHoldEach(parcelsOf(move, last + 1, Math.min(parcels, last + Entry.MAX_BATCH)))) return false;
+        return true;
+    }
+
+    /** False if it is too old. */
+    private boolean end(Position move) throws StorageFailure {
         try {
-            hosts.write(List.of(new Item(mark, 0, new byte[0])));
+            hosts.write(List.of(new Item(Marks.endOfMove(move), 0, new byte[0])));
             return true;
         } catch (StorageFailure e) {
             if (e.kind() != StorageFailure.Kind.LATE) throw e;
@@ -138,7 +149,8 @@ public final class Move {
         }
     }
 
-    private void upload(Position move, MovedMail known, Rows rows) throws StorageFailure {
+    /** Returns how many parcels it has written. */
+    private long upload(Position move, MovedMail known, Rows rows) throws StorageFailure {
         var numbers = new AtomicLong();
         Supplier<Position> next = () -> move.withNumber(numbers.incrementAndGet());
         var ledger = new Ledger(mail, rows, true, Platform.current().random(), _ -> {});
@@ -175,6 +187,7 @@ public final class Move {
         // The reader of a file that has moved before may have acknowledged whatever else this one has.
         if (mail.continuity().isNews() || (known.hasHadMove() && parcels.get() > 0))
             hosts.write(List.of(new Item(Marks.RESTORED, hosts.hosts.networkTime(), new byte[0])));
+        return parcels.get();
     }
 
     /** An earlier release's move showed each parcel at once, and wrote its fingerprints later. One that was cut short has left twins. */
@@ -211,11 +224,8 @@ public final class Move {
     private void abandon(Position move) throws StorageFailure {
         note(move, Stage.ABANDONED);
         var held = new ArrayList<Name>();
-        for (long last = 0; last == 0 || held.contains(parcelOf(move, last)); last += Entry.MAX_BATCH) {
-            held.addAll(hosts.heldAmong(LongStream.rangeClosed(last + 1, last + Entry.MAX_BATCH)
-                    .mapToObj(number -> parcelOf(move, number))
-                    .toList()));
-        }
+        for (long last = 0; last == 0 || held.contains(parcelOf(move, last)); last += Entry.MAX_BATCH)
+            held.addAll(hosts.heldAmong(parcelsOf(move, last + 1, last + Entry.MAX_BATCH)));
         hosts.erase(held.reversed());
         hosts.forEachPage(
                 Section.MOVED,
@@ -224,6 +234,12 @@ public final class Move {
                         .filter(it -> it.position().withNumber(0).equals(move))
                         .toList()));
         note(move, Stage.ERASED);
+    }
+
+    private static List<Name> parcelsOf(Position move, long first, long last) {
+        return LongStream.rangeClosed(first, last)
+                .mapToObj(number -> parcelOf(move, number))
+                .toList();
     }
 
     private static Name parcelOf(Position move, long number) {
