@@ -8,7 +8,7 @@
 | --- | --- | --- | --- |
 | recording | `RecordingStructure`: lists of MP4 boxes, Matroska elements, tags and side data | `Playback`: both files are decoded | a copied track is encoded again; an encoded one is held back |
 | still picture | `PictureCheck`: lists of chunks, segments and TIFF tags | the copy is decoded again; the reader's warnings count | held back |
-| PDF | none: it is built from pixels alone | `PdfComplaints`, `PdfPictures`, `PageScale` | drawn finer, or held back |
+| PDF | `PdfStructure`: a list of keys, no text, and the segments of each JPEG | `PdfComplaints`, `PdfPictures`, `PageScale` | drawn finer, or held back |
 
 Animations were already built from a list of blocks. Office files are compared with LibreOffice only in `verify/office`.
 

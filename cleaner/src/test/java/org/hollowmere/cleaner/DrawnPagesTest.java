@@ -298,6 +298,18 @@ class DrawnPagesTest {
         assertThat(inATenth / 200.0 * 4).as("pixels for a letter").isGreaterThan(6);
     }
 
+    /** As Ghostscript writes the bitmap fonts of TeX. */
+    @Test
+    void aDrawnFontMayNameABaseEncoding() throws IOException {
+        String font = "/Type3/FontBBox[0 0 1 1]/FontMatrix[1 0 0 1 0 0]/FirstChar 80/LastChar 80/Widths[1]"
+                + "/CharProcs<</P 6 0 R>>/Encoding<</BaseEncoding/WinAnsiEncoding/Differences[80/P]>>";
+        String letter = "6 0 obj <</Length 19>>\nstream\n1 0 d0 0 0 1 1 re f\nendstream endobj";
+        String pdf = pdf("BT /H 50 Tf 75 25 Td (P) Tj ET", "", "", letter)
+                .replace(HELVETICA + "/Encoding/WinAnsiEncoding", font);
+
+        assertThat(colourAt(drawn(folder, picturesOf(pdf)), 0.5, 0.5)).isEqualTo("black");
+    }
+
     private int pixelsAcross(String pdf) throws IOException {
         Files.write(folder.resolve("copy.pdf"), picturesOf(pdf));
         return Integer.parseInt(shell(folder, "pdfimages -list copy.pdf | awk 'END { print $4 }'")

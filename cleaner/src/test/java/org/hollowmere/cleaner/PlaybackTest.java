@@ -112,6 +112,27 @@ class PlaybackTest {
         clean(made(folder, piece + "- > a; " + piece + "-ac 2 -ar 22050 - >> a", "a"));
     }
 
+    /** As recorders of radio and of calls write one, and as cat does. */
+    @Test
+    void aChainOfOggStreamsLosesTheTagsOfEach() throws IOException {
+        String piece = FFMPEG + "-f lavfi -i sine=d=1 -metadata artist='Mira Quill' -f opus - >> a; ";
+
+        clean(made(folder, piece + piece, "a"));
+
+        assertThat(Files.readString(folder.resolve("copy"), ISO_8859_1)).doesNotContain("Mira Quill");
+        assertThat(made(folder, FFMPEG + "-i copy -ar 1000 -f s8 samples", "samples"))
+                .hasSizeGreaterThan(1950);
+    }
+
+    @Test
+    void aChainOfWhichOnlyTheStartCanBeReadIsHeldBack() throws IOException {
+        String piece = FFMPEG + "-f lavfi -i sine=d=1 -f ogg -c:a ";
+
+        byte[] chain = made(folder, piece + "libvorbis - > a; " + piece + "libopus - >> a", "a");
+
+        assertThat(CleanFiles.clean(chain).verdict()).isEqualTo(Verdict.NOT_CLEANED);
+    }
+
     private void clean(byte[] original) throws IOException {
         CleanFiles.Result result = CleanFiles.clean(original);
         assertThat(result.verdict()).as(result.outcome()).isEqualTo(Verdict.CLEANED);

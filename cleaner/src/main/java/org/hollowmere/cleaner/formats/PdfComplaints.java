@@ -18,7 +18,7 @@ final class PdfComplaints extends Handler implements AutoCloseable {
 
     /** Which font has a letter is checked as each is drawn. A colour profile that cannot be read has an alternative. */
     private static final Pattern HARMLESS = Pattern.compile(
-            "(?i)Using fallback|No Unicode mapping|ToUnicode|identity CMap|No glyph for|cmap (table|format)|Unknown encoding"
+            "(?i)Using fallback|No Unicode mapping|ToUnicode|identity CMap|No glyph for|cmap (table|format)|Unknown encoding|BaseEncoding in type 3"
                     + "|invalid Length[12]|but expected embedded|embedded OTF|Invalid font subtype|Expected 'Font' dictionary|without initial moveTo"
                     + "|using alternate color space|ICC profile is Perceptual|getSuffix");
 

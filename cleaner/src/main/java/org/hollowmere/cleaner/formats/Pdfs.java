@@ -50,7 +50,9 @@ final class Pdfs {
             PdfInspection.inspect(document, cleaning);
             Page[] pages = drawAll(file, count);
             complaints.check();
-            return Copy.of("pdf", assemble(pages));
+            byte[] copy = assemble(pages);
+            PdfStructure.check(copy, count);
+            return Copy.of("pdf", copy);
         }
     }
 

@@ -34,6 +34,18 @@ final class PictureCheck {
     private PictureCheck() {}
 
     static void check(BufferedImage plain, byte[] copy, String ending) throws IOException {
+        checkParts(copy, ending);
+        BufferedImage decoded = Pixels.plain(Pictures.decode(Pictures.readerOf(copy, ending), 0));
+        if (decoded.getWidth() != plain.getWidth() || decoded.getHeight() != plain.getHeight())
+            throw HeldBack.differs("size");
+        boolean alike = decoded.getType() == plain.getType()
+                && (ending.equals("png")
+                        ? Arrays.equals(Pixels.bytes(decoded), Pixels.bytes(plain))
+                        : areAlike(plain, decoded));
+        if (!alike) throw HeldBack.differs("pictures");
+    }
+
+    static void checkParts(byte[] copy, String ending) {
         var in = ByteBuffer.wrap(copy);
         if (ending.equals("png")) {
             for (int at = 8; at < copy.length; at += 12 + in.getInt(at)) {
@@ -46,14 +58,6 @@ final class PictureCheck {
                     throw HeldBack.keeps(Integer.toHexString(in.getChar(at)));
             }
         }
-        BufferedImage decoded = Pixels.plain(Pictures.decode(Pictures.readerOf(copy, ending), 0));
-        if (decoded.getWidth() != plain.getWidth() || decoded.getHeight() != plain.getHeight())
-            throw HeldBack.differs("size");
-        boolean alike = decoded.getType() == plain.getType()
-                && (ending.equals("png")
-                        ? Arrays.equals(Pixels.bytes(decoded), Pixels.bytes(plain))
-                        : areAlike(plain, decoded));
-        if (!alike) throw HeldBack.differs("pictures");
     }
 
     /** Of a TIFF copy, from the {@link #checksum} of each page. */

@@ -6,6 +6,7 @@ import com.github.jaiimageio.jpeg2000.impl.J2KImageReaderSpi;
 import com.twelvemonkeys.imageio.metadata.Entry;
 import com.twelvemonkeys.imageio.metadata.tiff.TIFF;
 import com.twelvemonkeys.imageio.plugins.tiff.TIFFImageMetadata;
+import com.twelvemonkeys.imageio.plugins.tiff.TIFFImageReader;
 import java.awt.color.ICC_Profile;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
@@ -23,6 +24,7 @@ import java.util.regex.Pattern;
 import java.util.zip.InflaterInputStream;
 import javax.imageio.IIOImage;
 import javax.imageio.ImageIO;
+import javax.imageio.ImageReadParam;
 import javax.imageio.ImageReader;
 import javax.imageio.ImageWriteParam;
 import javax.imageio.ImageWriter;
@@ -56,7 +58,13 @@ final class Pictures {
     /** A reader fills in what it cannot decode, and only warns. These warnings are of things beside the pixels. */
     private static final Pattern HARMLESS = Pattern.compile(
             "(?i)extraneous bytes|Missing EOI|Invalid SOS parameters|JFIF|thumbnail|reserved value|Ignoring un\\w+ chunk|ByteCounts|Old-style JPEG|JPEGInterchangeFormat|JPEGTables"
-                    + "|No embedded ICC|Perceptual|ICC_PROFILE|(invalid|broken/incompatible) ICC|ICC color profile for|non-RGB ICC|Ignoring profile|Ignoring Adobe App14|embedded color profile is invalid");
+                    + "|No embedded ICC|Perceptual|ICC_PROFILE|(invalid|broken/incompatible) ICC|ICC color profile for|non-RGB ICC|Ignoring profile|Ignoring Adobe App14|embedded color profile is invalid"
+                    + "|Bogus APP|Exif chunk|Duplicate component ID|8 bit ColorMap"
+                    // It says this of every last strip that is shorter than the others. TiffSamples counts the bytes.
+                    + "|tileByteCount < required");
+
+    private static final double SCREEN_GAMMA = 1 / 2.2;
+    private static final double PNG_GAMMA_UNIT = 100_000;
 
     private Pictures() {}
 
@@ -148,9 +156,7 @@ final class Pictures {
                     throw new HeldBack(Verdict.OTHER_PICTURE);
                 }
                 if (preview) continue;
-                // Instruments write these. No viewer agrees on how they look.
-                if (number(tags, TIFF.TAG_SAMPLE_FORMAT, 1) == BaselineTIFFTagSet.SAMPLE_FORMAT_SIGNED_INTEGER)
-                    throw new HeldBack(Verdict.OTHER_PICTURE);
+                TiffSamples.check(tags, (long) reader.getWidth(page) * reader.getHeight(page));
                 double across = number(tags, TIFF.TAG_X_RESOLUTION, 1);
                 BufferedImage image =
                         Pixels.square(read(reader, page, "tiff"), across / number(tags, TIFF.TAG_Y_RESOLUTION, across));
@@ -192,7 +198,12 @@ final class Pictures {
         var complaints = new ArrayList<String>();
         IIOReadWarningListener listener = (_, complaint) -> complaints.add(complaint);
         reader.addIIOReadWarningListener(listener);
-        BufferedImage image = reader.read(page);
+        ImageReadParam settings = reader.getDefaultReadParam();
+        // Left to choose, this reader takes premultiplied colours for straight ones.
+        if (reader instanceof TIFFImageReader
+                && reader.getRawImageType(page).getColorModel().isAlphaPremultiplied())
+            settings.setDestinationType(reader.getRawImageType(page));
+        BufferedImage image = reader.read(page, settings);
         reader.removeIIOReadWarningListener(listener);
         for (String complaint : complaints) {
             if (!HARMLESS.matcher(complaint).find())
@@ -204,12 +215,24 @@ final class Pictures {
     private static BufferedImage read(ImageReader reader, int page, String ending) throws IOException {
         BufferedImage image = Pixels.plain(decode(reader, page));
         // Of the readers, only this one leaves a picture's profile unapplied.
-        if (ending.equals("png")) pngProfile(reader).ifPresent(profile -> Pixels.toSrgb(image, profile));
+        if (ending.equals("png")) pngToSrgb(image, reader);
         return image;
     }
 
-    private static Optional<ICC_Profile> pngProfile(ImageReader reader) throws IOException {
+    /** Its gamma counts only if it names no colour space. */
+    private static void pngToSrgb(BufferedImage plain, ImageReader reader) throws IOException {
         var chunks = (IIOMetadataNode) reader.getImageMetadata(0).getAsTree("javax_imageio_png_1.0");
+        pngProfile(chunks).ifPresent(profile -> Pixels.toSrgb(plain, profile));
+        if (chunks.getElementsByTagName("iCCP").getLength() == 0
+                && chunks.getElementsByTagName("sRGB").getLength() == 0
+                && chunks.getElementsByTagName("gAMA").item(0) instanceof IIOMetadataNode chunk) {
+            double gamma = Integer.parseInt(chunk.getAttribute("value")) / PNG_GAMMA_UNIT;
+            // Viewers ignore an absurd one, and one that is nearly a screen's.
+            if (gamma > 0.1 && gamma < 2 && Math.abs(gamma / SCREEN_GAMMA - 1) > 0.05) Pixels.toSrgb(plain, gamma);
+        }
+    }
+
+    private static Optional<ICC_Profile> pngProfile(IIOMetadataNode chunks) {
         if (!(chunks.getElementsByTagName("iCCP").item(0) instanceof IIOMetadataNode chunk)) return Optional.empty();
         try (var profile = new InflaterInputStream(new ByteArrayInputStream((byte[]) chunk.getUserObject()))) {
             return Optional.of(ICC_Profile.getInstance(profile));

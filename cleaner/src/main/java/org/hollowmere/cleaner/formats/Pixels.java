@@ -17,13 +17,17 @@ import java.util.Set;
 
 /** Works on plain images: those with a byte for each of grey, or of sRGB's three colours, or of those and opacity. */
 final class Pixels {
+    private static final ColorModel GREY = new BufferedImage(1, 1, BufferedImage.TYPE_BYTE_GRAY).getColorModel();
+
     private Pixels() {}
 
     /** What is wholly transparent loses its colour, since an eraser leaves that behind. */
     static BufferedImage plain(BufferedImage image) {
         ColorModel colours = image.getColorModel();
-        if (image.getType() == BufferedImage.TYPE_3BYTE_BGR || image.getType() == BufferedImage.TYPE_BYTE_GRAY)
-            return image;
+        if (image.getType() == BufferedImage.TYPE_3BYTE_BGR) return image;
+        // A grey image has this type whatever its profile, which a writer would then put into the copy.
+        if (image.getType() == BufferedImage.TYPE_BYTE_GRAY)
+            return new BufferedImage(GREY, image.getRaster(), false, null);
         boolean grey = colours.getColorSpace().getType() == ColorSpace.TYPE_GRAY;
         int type = colours.hasAlpha()
                 ? BufferedImage.TYPE_4BYTE_ABGR
@@ -46,6 +50,21 @@ final class Pixels {
                 .createWritableChild(0, 0, plain.getWidth(), plain.getHeight(), 0, 0, new int[] {0, 1, 2});
         new ColorConvertOp(new ICC_Profile[] {profile, ICC_Profile.getInstance(ColorSpace.CS_sRGB)}, null)
                 .filter(colours, colours);
+    }
+
+    /** In place, for an image whose numbers are the light to the power of {@code gamma}. */
+    static void toSrgb(BufferedImage plain, double gamma) {
+        byte[] tones = new byte[256];
+        for (int i = 0; i < tones.length; i++) {
+            float light = (float) Math.pow(i / 255.0, 1 / gamma);
+            float[] srgb = ColorSpace.getInstance(ColorSpace.CS_LINEAR_RGB).toRGB(new float[] {light, light, light});
+            tones[i] = (byte) Math.round(255 * srgb[0]);
+        }
+        byte[] bytes = bytes(plain);
+        boolean hasAlpha = plain.getColorModel().hasAlpha();
+        for (int i = 0; i < bytes.length; i++) {
+            if (!hasAlpha || i % 4 != 0) bytes[i] = tones[bytes[i] & 0xff];
+        }
     }
 
     /** Undoes one of EXIF's eight orientations. */

@@ -71,9 +71,10 @@ final class Playback {
         Track theirs = copy.tracks.get(n);
         if (ours.isSound()) {
             int channels = theirs.size("channels");
-            return soundsAlike(levels(ours, channels), copy.levels(theirs, channels))
-                    ? Optional.empty()
-                    : Optional.of("sound");
+            boolean alike = soundsAlike(levels(ours, channels), copy.levels(theirs, channels));
+            // A packet that is not sound may be anything. Where two Ogg files were joined, it has the second one's
+            // tags.
+            return alike && !(copied && copy.hasFaults) ? Optional.empty() : Optional.of("sound");
         }
         for (String tag : List.of("color_transfer", "color_primaries")) {
             if (!ours.get(tag).matches("|unknown|reserved") && !ours.get(tag).equals(theirs.get(tag)))

@@ -33,7 +33,8 @@ final class Recordings {
     private static final Pattern FRAME_SIZE = Pattern.compile("(?m)^(width|height)=(\\d{1,9})$");
     private static final Pattern LEADING_CROP =
             Pattern.compile("(frame_crop|conf_win)_(top|left)_offset +[01]+ = [1-9]");
-    private static final Pattern CUT_SHORT = Pattern.compile("partial file|File ended prematurely");
+    private static final Pattern CUT_SHORT =
+            Pattern.compile("partial file|File ended prematurely|failed to create or replace stream");
     private static final Pattern SECONDS = Pattern.compile("(?m)^(start_time|duration)=(\\d+\\.\\d+)$");
     private static final Pattern TAGS_OF_WAV =
             Pattern.compile("(?s)LIST....(INFO|adtl)|(?i:id3) ....ID3|iXML....<|.RIFF....WAVE"
