@@ -112,10 +112,10 @@ class PlaybackTest {
         clean(made(folder, piece + "- > a; " + piece + "-ac 2 -ar 22050 - >> a", "a"));
     }
 
-    /** As recorders of radio and of calls write one, and as cat does. */
+    /** Both have the same serial number, as with a writer that does not draw one at random. */
     @Test
     void aChainOfOggStreamsLosesTheTagsOfEach() throws IOException {
-        String piece = FFMPEG + "-f lavfi -i sine=d=1 -metadata artist='Mira Quill' -f opus - >> a; ";
+        String piece = FFMPEG + "-f lavfi -i sine=d=1 -metadata artist='Mira Quill' -fflags +bitexact -f opus - >> a; ";
 
         clean(made(folder, piece + piece, "a"));
 
