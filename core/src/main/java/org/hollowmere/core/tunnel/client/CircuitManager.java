@@ -13,6 +13,7 @@ import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.CellPriority;
@@ -279,7 +280,7 @@ public final class CircuitManager {
             PathSelector.Preference preference,
             Circuit.Builder builder) {
         List<Contact> hops =
-                env.time().isSynchronised() ? selector.pathFrom(guard, rateClass, own, middles, preference) : null;
+                env.time().isSynchronised() ? selector.pathFrom(guard, rateClass, own, middles, avoidingSilentGuards(preference)) : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, builder);
@@ -290,6 +291,16 @@ public final class CircuitManager {
         all.add(circuit);
         byId.put(circuit.id, circuit);
         return circuit;
+    }
+
+    /** The link to a guard has found it silent, so no build need find that again with it as a middle hop. */
+    private PathSelector.Preference avoidingSilentGuards(PathSelector.Preference preference) {
+        List<RouterId> silent = all.stream()
+                .filter(circuit -> circuit.link.isSuspected())
+                .map(circuit -> circuit.hops.getFirst().id())
+                .toList();
+        return (relay, role) ->
+                preference.weight(relay, role) * (silent.contains(relay.id()) ? PathSelector.Preference.LAST_RESORT : 1);
     }
 
     void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
