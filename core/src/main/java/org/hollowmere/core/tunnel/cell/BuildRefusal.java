@@ -16,4 +16,9 @@ public enum BuildRefusal {
     BuildRefusal(int retryAfterSeconds) {
         this.retryAfterSeconds = retryAfterSeconds;
     }
+
+    /** Whether the tunnels that the relay already carries are the cause. */
+    public boolean isForRoom() {
+        return this == BANDWIDTH || this == MEMORY || this == QUOTA;
+    }
 }

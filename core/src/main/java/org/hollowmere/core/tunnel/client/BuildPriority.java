@@ -1,7 +1,10 @@
 package org.hollowmere.core.tunnel.client;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.time.Timers;
 
 /**
@@ -17,8 +20,32 @@ final class BuildPriority {
     private final Timers timers;
     private final Map<DirectionalPool, Waiting> empty = new LinkedHashMap<>();
 
-    BuildPriority(Timers timers) {
-        this.timers = timers;
+    private final Set<DirectionalPool> outbound = new LinkedHashSet<>();
+    private final RoomShortage shortage;
+
+    BuildPriority(Environment env) {
+        timers = env.timers();
+        shortage = new RoomShortage(env);
+    }
+
+    void add(DirectionalPool outboundPool) {
+        outbound.add(outboundPool);
+    }
+
+    void remove(DirectionalPool closed) {
+        outbound.remove(closed);
+    }
+
+    /**
+     * A pool that is needed has no tunnel, and finds no room. The router's other pools may be what fills its guards, so they
+     * give back their second outbound tunnels. Peers cannot count those.
+     */
+    void onStarved(int refusalsInARow) {
+        if (shortage.onRefused(refusalsInARow)) outbound.forEach(DirectionalPool::wake);
+    }
+
+    long outboundMakeDoUntil() {
+        return shortage.endsAt();
     }
 
     void setEmpty(TunnelPool pool, DirectionalPool direction, boolean isEmpty) {
@@ -26,11 +53,11 @@ final class BuildPriority {
         else empty.remove(direction);
     }
 
-    /** Whether another pool is waiting for its first tunnel in some direction. A twin is not needed to be reached. */
+    /** Whether another pool is waiting for its first tunnel in some direction. A twin that nothing has used can wait. */
     boolean mustYield(TunnelPool pool) {
         return empty.values().stream()
                 .anyMatch(other -> !other.pool.equals(pool)
-                        && !other.pool.isTwin()
+                        && !other.pool.isUnusedTwin()
                         && timers.now() - other.since < PRIORITY_MILLIS);
     }
 }

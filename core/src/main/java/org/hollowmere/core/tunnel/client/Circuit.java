@@ -86,6 +86,9 @@ public final class Circuit {
     private long stalledAt = Long.MIN_VALUE;
     private boolean closed;
 
+    /** Whether the build met a relay that is full, and not just short of CPU or shedding load for a moment. */
+    boolean foundNoRoom;
+
     Circuit(
             CircuitManager circuits,
             Guard guard,
@@ -168,7 +171,7 @@ public final class Circuit {
     void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {
         if (timeout.isSet()) {
             if (type == TunnelFrame.ANSWER) onAnswer(new WireReader(buffer, at, length).bytes(BuildReply.SIZE));
-            else if (type == TunnelFrame.DECLINE) onRefused(0, BAN_DECLINED_MILLIS);
+            else if (type == TunnelFrame.DECLINE) onDeclined(0);
         } else if (user != null) {
             if (type == TunnelFrame.CELL && CellFormat.INWARD.isSize(length)) user.onCell(buffer, at, length);
             else if (type == TunnelFrame.CREDIT) user.onCredit(new WireReader(buffer, at, length));
@@ -272,6 +275,7 @@ public final class Circuit {
     private void onNotAccepted(int hop, BuildReply answer) throws Malformed {
         if (answer instanceof BuildReply.Refused(BuildRefusal why, int retryAfterSeconds)) {
             if (why == BuildRefusal.CPU) circuits.budget().onRefusedForCpu();
+            foundNoRoom = why.isForRoom();
             onRefused(hop, 1000L * Math.min(retryAfterSeconds, why == BuildRefusal.STALE ? 1 : LONGEST_RETRY_SECONDS));
             return;
         }
@@ -279,11 +283,17 @@ public final class Circuit {
         // This also counts against the hop that reports it, or that hop could steer paths toward colluding relays.
         circuits.reputation().penalise(hops.get(hop).id());
         if (answer instanceof BuildReply.NextDeclined) {
-            onRefused(hop + 1, BAN_DECLINED_MILLIS);
+            onDeclined(hop + 1);
         } else {
             circuits.reputation().onUnreachable(hops.get(hop + 1).id());
             fail(TunnelObserver.BuildResult.UNREACHABLE);
         }
+    }
+
+    /** A build is declined unread when the neighbour that brings it has used up its quota. */
+    private void onDeclined(int hop) {
+        foundNoRoom = true;
+        onRefused(hop, BAN_DECLINED_MILLIS);
     }
 
     private void onRefused(int hop, long millis) {

@@ -91,7 +91,7 @@ public final class CircuitManager {
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
         budget = new BuildBudget(env.timers(), links.load().lag(), links.load()::latenessMillis, this::buildsUnderWay);
-        priority = new BuildPriority(env.timers());
+        priority = new BuildPriority(env);
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);
         guards = new GuardSet(env, links, selector);
@@ -279,8 +279,9 @@ public final class CircuitManager {
             @Nullable LastingMiddles middles,
             PathSelector.Preference preference,
             Circuit.Builder builder) {
-        List<Contact> hops =
-                env.time().isSynchronised() ? selector.pathFrom(guard, rateClass, own, middles, avoidingSilentGuards(preference)) : null;
+        List<Contact> hops = env.time().isSynchronised()
+                ? selector.pathFrom(guard, rateClass, own, middles, avoidingSilentGuards(preference))
+                : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, builder);
@@ -299,8 +300,8 @@ public final class CircuitManager {
                 .filter(circuit -> circuit.link.isSuspected())
                 .map(circuit -> circuit.hops.getFirst().id())
                 .toList();
-        return (relay, role) ->
-                preference.weight(relay, role) * (silent.contains(relay.id()) ? PathSelector.Preference.LAST_RESORT : 1);
+        return (relay, role) -> preference.weight(relay, role)
+                * (silent.contains(relay.id()) ? PathSelector.Preference.LAST_RESORT : 1);
     }
 
     void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {

@@ -33,8 +33,8 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     Hop(Relay relay, Terms terms, int stateBytes, int maxCells) {
         this.relay = relay;
         this.terms = terms;
-        this.memory =
-                new HopMemory(relay.lenderFor(terms.near, terms.rateClass), terms.rateClass, stateBytes, maxCells);
+        this.memory = new HopMemory(
+                relay.lenderFor(terms.near, terms.rateClass), terms.rateClass, isFarEnd(), stateBytes, maxCells);
         this.ledger = new CellLedger(relay);
         this.echoes = new TokenBucket(relay.timers(), ECHOES_PER_SECOND, ECHO_BURST);
         this.expiry = relay.timers().after(TunnelLifetime.HOP_MILLIS, this::close);
@@ -86,6 +86,11 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     /** How many cells or datagrams it has given to a link. */
     abstract long sent();
+
+    /** Whether it is an endpoint or a gateway. */
+    final boolean isFarEnd() {
+        return !(this instanceof MiddleHop);
+    }
 
     /** How many cells and datagrams are in its queues. */
     abstract int queued();

@@ -50,7 +50,7 @@ class HopCreditTest {
     }
 
     private HopCredit creditFrom(SharedBuffer loans) {
-        var memory = new HopMemory(loans.open(), CHAT, HopMemory.endpointState(CHAT), CHAT.window);
+        var memory = new HopMemory(loans.open(), CHAT, true, HopMemory.endpointState(CHAT), CHAT.window);
         return new HopCredit(timers, new CreditWindow(timers, link, 1, CHAT, memory));
     }
 

@@ -1,0 +1,78 @@
+package org.hollowmere.core.tunnel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.router.App;
+import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.VirtualNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RoomShortageTest {
+    private final VirtualNetwork network = new VirtualNetwork(4, 12);
+    private final Machine owner = network.relays.getFirst();
+    private final App refused = owner.host();
+    private final App sibling = owner.host();
+
+    @BeforeEach
+    void fillTheRelaysAndLoseATunnel() {
+        network.run(40_000);
+        limitRelays(1);
+        ((OwnedTunnel) refused.tunnels().outbound().getFirst()).onLost();
+        network.run(20_000);
+    }
+
+    @Test
+    void aDestinationThatFindsNoRoomKeepsOneTunnelEachWayButItsPublishedLeases() {
+        assertThat(counts(refused)).containsExactly(1, 2, 1, 1);
+        assertThat(refused.destination().isReady()).isTrue();
+    }
+
+    @Test
+    void itStopsAskingForMore() {
+        int builds = refused.paths.size();
+
+        network.run(30_000);
+
+        assertThat(refused.paths).hasSize(builds);
+    }
+
+    /** Their peers would otherwise see that they share a router. */
+    @Test
+    void theRoutersOtherDestinationsKeepTheirs() {
+        assertThat(counts(sibling)).containsExactly(2, 2, 2, 2);
+    }
+
+    @Test
+    void butTheyGiveOutboundOnesBackOnceItHasNone() {
+        ((OwnedTunnel) refused.tunnels().outbound().getFirst()).onLost();
+
+        network.run(20_000);
+
+        assertThat(counts(sibling)).containsExactly(1, 2, 1, 2);
+    }
+
+    @Test
+    void itHasTwoAgainWithinMinutesOfThereBeingRoom() {
+        limitRelays(Links.NO_LIMIT);
+
+        network.run(280_000);
+
+        assertThat(counts(refused)).containsExactly(2, 2, 2, 2);
+    }
+
+    private void limitRelays(int kbit) {
+        Stream.concat(network.floodfills.stream(), network.relays.stream())
+                .forEach(relay -> relay.router().limitUplink(kbit));
+    }
+
+    private static List<Integer> counts(App app) {
+        return Stream.of(app.tunnels(), app.callingTunnels())
+                .flatMap(
+                        pool -> Stream.of(pool.outbound().size(), pool.inbound().size()))
+                .toList();
+    }
+}
