@@ -102,6 +102,8 @@ public final class BenchCommand implements Callable<Integer> {
         if (plan.scenario().network().lines().stream().anyMatch(Line::sleeps))
             throw usage("Only sim takes the role sleeper, since bench runs no mail hosts");
         if (plan.scenario().traffic().hotSlots() > 1) throw usage("Only sim takes traffic.hot_slots");
+        if (plan.scenario().bursts().stream().anyMatch(burst -> burst.readMillis() > 0))
+            throw usage("Only sim takes a burst's read_ms");
         Files.createDirectories(out);
         return many == null ? runAlone(plan) : runShare(plan, many);
     }

@@ -46,15 +46,17 @@ public final class Checker {
         var findings = new Findings();
         var delivery = new DeliveryCheck(timeline, findings);
         var collapse = new CollapseCheck(network, timeline, history.run().scenario());
+        var bursts = new BurstCheck(history.run().scenario());
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
-            Transcript.each(part, onlooker.andThen(delivery::check).andThen(collapse::count));
+            Transcript.each(part, onlooker.andThen(delivery::check).andThen(collapse::count).andThen(bursts::count));
             return part.of(Kind.CONVERSATION).size();
         });
         LinkageCheck.check(network, timeline, tunnels, findings);
         FreshnessCheck.check(network, findings);
         AdmissionCheck.check(network, timeline, findings);
         collapse.judge(findings);
+        bursts.judge(findings);
         FormationCheck.check(network, timeline, findings);
         return new Verdict(
                 findings, RestartCheck.check(network, timeline, history.run().routers(), findings));

@@ -57,7 +57,7 @@ final class CollapseCheck {
     private final List<Span> faults = new ArrayList<>();
     private final Map<Period, Tally> tallies = new ConcurrentHashMap<>();
 
-    /** Every event of the scenario but a surge is a fault. One that has no length lasts, unless it is a kill. */
+    /** Every event of the scenario but a surge or a burst is a fault. One that has no length lasts, unless it is a kill. */
     CollapseCheck(Events network, Timeline timeline, JsonNode scenario) {
         this.ready = network.of(Kind.READY);
         this.routers = network.of(Kind.ROUTER);
@@ -65,7 +65,7 @@ final class CollapseCheck {
         this.founders = founders(network, timeline);
         for (JsonNode event : scenario.path("events")) {
             String kind = event.path("kind").asText();
-            if (kind.equals("surge")) continue;
+            if (kind.equals("surge") || kind.equals("burst")) continue;
             double from = event.path("at_s").asDouble();
             double lasts = kind.equals("kill")
                     ? event.path("back_after_s").asDouble(0)

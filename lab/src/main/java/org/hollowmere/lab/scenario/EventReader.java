@@ -7,6 +7,8 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.hollowmere.lab.scenario.Change.Betrayal;
 import org.hollowmere.lab.scenario.Change.Disk;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.lab.scenario.Scenario.Burst;
 import org.hollowmere.lab.scenario.Scenario.Event;
 import org.hollowmere.lab.scenario.Scenario.Pick;
 import org.hollowmere.lab.scenario.Scenario.Region;
@@ -24,15 +26,19 @@ final class EventReader {
         SKEW,
         SURGE,
         STARVE,
+        BURST,
         BETRAY
     }
 
     private final List<String> regions;
+    private final List<String> lines;
     private final List<Event> events = new ArrayList<>();
     private final List<Surge> surges = new ArrayList<>();
     private final List<Starvation> starvations = new ArrayList<>();
+    private final List<Burst> bursts = new ArrayList<>();
 
-    EventReader(List<Region> regions) {
+    EventReader(List<Region> regions, List<Line> lines) {
+        this.lines = lines.stream().map(Line::name).toList();
         this.regions = regions.stream().map(region -> "region:" + region.name()).toList();
     }
 
@@ -46,6 +52,10 @@ final class EventReader {
 
     List<Starvation> starvations() {
         return List.copyOf(starvations);
+    }
+
+    List<Burst> bursts() {
+        return List.copyOf(bursts);
     }
 
     /** Keeps one event, and returns whether its list grew, which it always does. */
@@ -63,6 +73,7 @@ final class EventReader {
             case STARVE ->
                 starvations.add(
                         new Starvation(in.duration("at_s"), in.duration("for_s"), in.number("cores_left", 0.001, 1)));
+            case BURST -> bursts.add(burst(in));
             case SURGE ->
                 surges.add(new Surge(
                         in.duration("at_s"),
@@ -70,6 +81,27 @@ final class EventReader {
                         in.has("factor") ? in.number("factor", 0, 1e6) : 1,
                         optionalShare(in, "hot_share")));
         };
+    }
+
+    private Burst burst(Fields in) throws BadScenario {
+        if (bursts.size() == Conversation.MAX_BURSTS) throw in.error("kind", "is one burst too many");
+        int most = Conversation.MAX_STREAMS_IN_BURST;
+        return new Burst(
+                in.duration("at_s"),
+                line(in, "from"),
+                in.has("senders") ? in.whole("senders", 1, most) : 1,
+                line(in, "to"),
+                in.has("peers") ? in.whole("peers", 1, most) : 1,
+                in.whole("streams", 0, most),
+                in.has("messages") ? in.whole("messages", 1, most) : 1,
+                in.whole("size", Payloads.MIN_SIZE, Message.MAX_DATA),
+                in.has("dead") ? in.whole("dead", 0, most) : 0,
+                in.has("read_ms") ? in.whole("read_ms", 0, ScenarioReader.MAX_DELAY_MILLIS) : 0);
+    }
+
+    private String line(Fields in, String key) throws BadScenario {
+        if (!lines.contains(in.text(key))) throw in.error(key, "must be one of " + String.join(", ", lines));
+        return in.text(key);
     }
 
     private boolean passing(Fields in, Change.Onset onset, String lengthKey) throws BadScenario {
@@ -84,7 +116,7 @@ final class EventReader {
         long ramp = onset instanceof Change.Degrade && in.has("ramp_s") ? in.duration("ramp_s") : 0;
         if (ramp > 0 && ramp >= lasts.orElseThrow()) throw in.error("ramp_s", "must be less than for_s");
         return new Event(
-                events.size() + surges.size() + starvations.size(),
+                events.size() + surges.size() + starvations.size() + bursts.size(),
                 in.text("kind"),
                 in.duration("at_s"),
                 pick(in),

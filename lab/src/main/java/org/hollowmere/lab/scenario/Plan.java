@@ -32,6 +32,7 @@ public final class Plan {
 
     private final Presence presence;
     private final Load load;
+    private final Bursts bursts;
     private final Probes probes;
     private final MailHosts mailHosts;
 
@@ -52,6 +53,7 @@ public final class Plan {
                 .forEach(group -> group.forEach(destination -> slots.put(destination, group)));
         this.presence = new Presence(routers.size(), faults);
         this.load = new Load(scenario, routers, faults, presence, new Popularity(scenario, routers, hosts, presence));
+        this.bursts = new Bursts(scenario, routers);
         this.mailHosts = new MailHosts(routers.subList(0, scenario.routers()));
         this.probes = new Probes(
                 scenario, routers, hosts, presence, faults, end(), !lateEvents().isEmpty());
@@ -171,6 +173,7 @@ public final class Plan {
     public SendSchedule sendSchedule(int router) {
         var sendSchedule = new SendSchedule(load.conversationsFrom(routers.get(router)));
         probes.from(router).forEach(sendSchedule::add);
+        bursts.from(routers.get(router)).forEach(sendSchedule::add);
         return sendSchedule;
     }
 
@@ -184,6 +187,12 @@ public final class Plan {
     /** The probes for a restart that no scenario asked for, as when a real machine comes back from a power cut. */
     public List<Conversation> probesAfterOutage(PlannedRouter restarted, int prober, long at) {
         return probes.afterOutage(restarted, prober, at);
+    }
+
+    /** How long the receiving application takes for each message of this conversation. */
+    public int readMillis(long conversation) {
+        int burst = Conversation.burstOf(conversation);
+        return burst == Conversation.NO_BURST ? 0 : scenario.bursts().get(burst).readMillis();
     }
 
     public Payloads payloads() {

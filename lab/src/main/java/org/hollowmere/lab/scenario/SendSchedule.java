@@ -35,8 +35,9 @@ public final class SendSchedule {
         queueNextConversation();
     }
 
-    public void add(Conversation probes) {
-        entries.add(new Entry(probes, 0));
+    /** For a probe, or a conversation of a burst. */
+    public void add(Conversation extra) {
+        entries.add(new Entry(extra, 0));
     }
 
     /** When the next message is due, or {@link #NEVER}. */
@@ -47,7 +48,9 @@ public final class SendSchedule {
     public Entry next() {
         Entry entry = entries.remove();
         if (!entry.isLast()) entries.add(new Entry(entry.conversation(), entry.index() + 1));
-        if (entry.index() == 0 && entry.conversation().kind() != Conversation.Kind.PROBE) queueNextConversation();
+        long id = entry.conversation().id();
+        boolean isExtra = Conversation.isProbe(id) || Conversation.burstOf(id) != Conversation.NO_BURST;
+        if (entry.index() == 0 && !isExtra) queueNextConversation();
         return entry;
     }
 

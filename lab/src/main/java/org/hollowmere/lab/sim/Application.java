@@ -146,6 +146,9 @@ final class Application {
         private final @Nullable Polls polls;
         private boolean ready;
 
+        /** When a slow reader will have read all that it has been given. */
+        private long busyUntil;
+
         Hosted(int number) {
             this.number = number;
             this.behaviour = world.settings().unruly()
@@ -234,11 +237,12 @@ final class Application {
             } else {
                 int conversation = Math.toIntExact(Payloads.conversationOf(bytes));
                 int index = Payloads.indexOf(bytes);
-                boolean prompt = behaviour == AppBehaviour.PROMPT;
+                int readMillis = world.plan().readMillis(conversation);
+                boolean prompt = behaviour == AppBehaviour.PROMPT && readMillis == 0;
                 shardContext.history.handed(clock.forHistory(), conversation, index, seq, position, prompt);
                 if (position == 0 && world.plan().slotOf(number).shared())
                     shardContext.history.slotReached(clock.forHistory(), conversation, index, number);
-                respond(stream, () -> {
+                respond(stream, readMillis, () -> {
                     if (!prompt) shardContext.history.acked(clock.forHistory(), conversation, index);
                     stream.ack(seq);
                     if (usesSam()) answer(stream);
@@ -262,7 +266,12 @@ final class Application {
             }
         }
 
-        private void respond(Stream stream, Runnable ack) {
+        private void respond(Stream stream, int readMillis, Runnable ack) {
+            if (readMillis > 0) {
+                busyUntil = Math.max(busyUntil, clock.now()) + readMillis;
+                tasks.after(busyUntil - clock.now(), ack);
+                return;
+            }
             switch (behaviour) {
                 case PROMPT -> ack.run();
                 case SLOW -> tasks.after(1 + random.nextLong(SLOWEST_ACK_MILLIS >> random.nextInt(8)), ack);

@@ -26,14 +26,14 @@ import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenario;
 
 /** The fault search: many small random runs side by side, each checked against every promise. */
-record Explorer(boolean standInCrypto, boolean unlisted, boolean slots) {
+record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean loads) {
     private static final long PROGRESS_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A restart that takes longer keeps its promise, but shows where the next failure will come from. */
     private static final long NEAR_MISS_MILLIS = 30_000;
 
     Explorer(boolean standInCrypto) {
-        this(standInCrypto, false, false);
+        this(standInCrypto, false, false, false);
     }
 
     /**
@@ -87,7 +87,7 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots) {
 
     Result run(Scenario scenario) throws IOException, InterruptedException {
         var plan = new Plan(scenario);
-        Settings settings = RandomScenario.settings(scenario.seed(), standInCrypto, unlisted);
+        Settings settings = RandomScenario.settings(scenario, standInCrypto, unlisted);
         var faults = new ArrayList<Fault>();
         try (var scratch = new Scratch()) {
             Path out = scratch.resolve("run");
@@ -104,14 +104,19 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots) {
     /** @param redrawn which of the seed's redrawn plans, from 1; or 0 for the plan that it kept */
     String replay(long seed, int redrawn) {
         return "./hollowmere sim --explore --seed " + seed + (redrawn == 0 ? "" : " --redrawn " + redrawn)
-                + (unlisted ? " --unlisted" : "") + (slots ? " --slots" : "") + (standInCrypto ? "" : " --crypto real")
+                + (unlisted ? " --unlisted" : "") + (slots ? " --slots" : "") + (loads ? " --loads" : "") + (standInCrypto ? "" : " --crypto real")
                 + " --out out/explore-"
                 + seed;
     }
 
+    /** The last is the plan that the seed keeps. */
+    List<Scenario> draw(long seed) {
+        return loads ? List.of(RandomLoad.draw(seed)) : RandomScenario.drawUntilInScope(seed, slots);
+    }
+
     private List<Result> runAllDrawn(long seed) throws IOException, InterruptedException {
         var results = new ArrayList<Result>();
-        for (Scenario scenario : RandomScenario.drawUntilInScope(seed, slots)) results.add(run(scenario));
+        for (Scenario scenario : draw(seed)) results.add(run(scenario));
         return results;
     }
 

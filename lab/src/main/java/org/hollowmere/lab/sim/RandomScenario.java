@@ -65,9 +65,10 @@ final class RandomScenario {
     }
 
     /** Blinded keys change at midnight, so many runs cross it. */
-    static Settings settings(long seed, boolean standInCrypto, boolean unlisted) {
-        long beforeMidnight = new SeededRandom(seed).stream("start").nextLong(400_000);
-        return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), true, unlisted, false);
+    static Settings settings(Scenario scenario, boolean standInCrypto, boolean unlisted) {
+        boolean unruly = !RandomLoad.drew(scenario);
+        long beforeMidnight = new SeededRandom(scenario.seed()).stream("start").nextLong(400_000);
+        return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), unruly, unlisted, false);
     }
 
     private ObjectNode file() {
