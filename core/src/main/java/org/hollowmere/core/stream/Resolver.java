@@ -15,7 +15,8 @@ public interface Resolver {
     long UNCACHED = Long.MIN_VALUE;
 
     /**
-     * Answers exactly once, within about ten seconds (twice that if it joins a lookup that is then denied), and never from inside this call. The lease set is fresh at the
+     * Answers exactly once, within about ten seconds (twice that if it joins a lookup that is then denied, and later while it
+     * {@linkplain Answer#isPatient is patient}), and never from inside this call. The lease set is fresh at the
      * moment of the answer and no longer, and has at least one lease. A cached one is used only if its version is above
      * {@code newerThan}; otherwise floodfills are asked, and their answer may be the same version again.
      */
@@ -31,6 +32,11 @@ public interface Resolver {
 
         /** Whether the application keeps asking for this peer, so that promise 4 waits for the answer. */
         default boolean isUrgent() {
+            return false;
+        }
+
+        /** Whether it would rather keep its place among many lookups than be answered in ten seconds. */
+        default boolean isPatient() {
             return false;
         }
 

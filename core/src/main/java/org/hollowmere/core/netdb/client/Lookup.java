@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Lookup {
     private static final int AT_ONCE = 2;
     /** The delay before the next round when no request could be sent. */
-    static final long RETRY_MILLIS = 450;
+    private static final long RETRY_MILLIS = 450;
     /**
      * The table size from which lookups use cache nodes. Below it, even the most popular key costs its replicas less
      * than four times the mean load.
@@ -71,16 +71,8 @@ final class Lookup {
         /** Whether it may send a request in each round, whatever the windows say. */
         boolean isUrgent();
 
-        /** Whether it must leave the window for lookups to another. */
-        boolean givesWay();
-
-        /** The window for lookups had no room for its round. */
-        void onHeldBack();
-
-        void onAsked();
-
-        /** A floodfill has answered, without a record that is of use. */
-        void onMiss();
+        /** The queue has made it overdue. Fails the callers that cannot wait, and returns whether any is left. */
+        boolean keepPatientCallers();
 
         /** Completes the lookup with a record already received. False if there is no usable one. */
         boolean completeWithKnownRecord();
@@ -99,6 +91,8 @@ final class Lookup {
     private final Environment env;
     private final FloodfillTable table;
     private final TunnelRpcClient tunnelRpc;
+    private final LookupQueue queue;
+    private final LookupQueue.Ticket ticket;
     private final BlindedKey key;
     private final Listener listener;
     private final LookupCandidates candidates;
@@ -115,7 +109,13 @@ final class Lookup {
     private int misses;
     private boolean over;
 
-    Lookup(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, BlindedKey key, Listener listener) {
+    // The time for which it has only waited for its turn. That says nothing of the floodfills.
+    private long heldMillis;
+    private long heldSince = Timers.NEVER;
+
+    Lookup(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, LookupQueue queue, BlindedKey key, Listener listener) {
+        this.queue = queue;
+        this.ticket = queue.ticket(this::onTurn);
         this.env = env;
         this.table = table;
         this.tunnelRpc = tunnelRpc;
@@ -130,23 +130,37 @@ final class Lookup {
     }
 
     void round() {
-        long age = env.now() - startedAt;
+        long age = Math.min(env.now(), heldSince) - startedAt - heldMillis;
+        boolean overdue = env.now() - startedAt >= RestartTimers.LOOKUP_TIMEOUT;
         if (listener.completeWithKnownRecord()) stop();
         else if (env.now() >= deniedAt()
                 || (age >= WAIT_FOR_THE_SILENT_MILLIS && candidates.isDeniedByAllWhoAnswer(this::isReachable))) deny();
-        else if (age >= RestartTimers.LOOKUP_TIMEOUT) giveUp();
+        else if (age >= RestartTimers.LOOKUP_TIMEOUT || (overdue && !listener.keepPatientCallers())) giveUp();
         else askAgain();
     }
 
     void onUnreachable(long floodfill) {
-        if (unanswered.removeIf(ask -> ask.floodfill.id().revealPrefix() == floodfill) && unanswered.isEmpty()) {
-            timer.noLaterThan(env.now() + RETRY_MILLIS / 4);
-        }
+        int before = unanswered.size();
+        if (before == 0 || !unanswered.removeIf(ask -> ask.floodfill.id().revealPrefix() == floodfill)) return;
+        queue.onGivenUp(before - unanswered.size());
+        if (unanswered.isEmpty()) timer.noLaterThan(env.now() + RETRY_MILLIS / 4);
     }
 
     void stop() {
         over = true;
         timer.cancel();
+        ticket.leave();
+        forgetUnanswered();
+    }
+
+    private void forgetUnanswered() {
+        queue.onGivenUp(unanswered.size());
+        unanswered.clear();
+    }
+
+    private void onTurn() {
+        if (misses > 0) askOthersAtOnce();
+        if (unanswered.isEmpty() && !ticket.isWaiting()) askAgain();
     }
 
     private void askAgain() {
@@ -154,9 +168,9 @@ final class Lookup {
             if (rounds > 1) ask.pair.suspect();
             tunnelRpc.onSilent(ask.floodfill.id().revealPrefix());
         }
-        unanswered.clear();
+        forgetUnanswered();
 
-        boolean crowded = tunnelRpc.isCrowded();
+        boolean crowded = tunnelRpc.isCrowded() || !queue.isEmpty();
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
         if (asks == 0 && !crowded && tunnelRpc.hasFailedRecently() && hasCacheNodes() && listener.isFirstContact()) {
             hedges = 1;
@@ -175,10 +189,25 @@ final class Lookup {
     }
 
     private boolean mayAsk(boolean firstOfRound) {
-        if (firstOfRound && listener.isUrgent()) return true;
-        if (!listener.givesWay() && tunnelRpc.mayLookUp()) return rounds == 0 || tunnelRpc.mayRetry();
-        if (firstOfRound) listener.onHeldBack();
+        if (!firstOfRound) return ticket.mayAsk();
+        if (!listener.isUrgent()) return mayAskOrAwaitTurn();
+        endHold();
+        return true;
+    }
+
+    private boolean mayAskOrAwaitTurn() {
+        if (ticket.mayAsk()) {
+            endHold();
+            return true;
+        }
+        ticket.await();
+        if (unanswered.isEmpty()) heldSince = Math.min(heldSince, env.now());
         return false;
+    }
+
+    private void endHold() {
+        if (heldSince != Timers.NEVER) heldMillis += env.now() - heldSince;
+        heldSince = Timers.NEVER;
     }
 
     /** Sends one request. Returns how long to wait for the reply, or 0 if nothing could be sent. */
@@ -190,7 +219,7 @@ final class Lookup {
         TunnelRpcClient.TunnelPair pair =
                 Objects.requireNonNull(tunnelRpc.choosePair(conflicts, turn, cacheNode, replica));
         asks++;
-        listener.onAsked();
+        ticket.onAsked();
         boolean direct = cacheNode.equals(replica);
         long timeout = pair.expectedMillis() + tunnelRpc.marginMillis(pair);
         if (direct) candidates.onAsked(replica, env.now() + timeout);
@@ -241,7 +270,7 @@ final class Lookup {
             if (record != null) listener.onLateRecord(record);
             return;
         }
-        unanswered.remove(ask);
+        if (unanswered.remove(ask)) queue.onAnswered();
         if (replica != null) candidates.onAnswered(replica);
         boolean absent = reply == NetDbReply.Status.NOT_FOUND || reply == NetDbReply.Status.LAPSED;
         if (record != null) {
@@ -258,7 +287,7 @@ final class Lookup {
             forwardedDenials.add(denials);
         }
         misses++;
-        listener.onMiss();
+        ticket.onMiss();
         if (candidates.isDeniedByCacheNodes() && !candidates.isDeniedByEnough()) {
             if (listener.failWithoutReplicas()) {
                 stop();
@@ -298,8 +327,11 @@ final class Lookup {
 
     /** Asks only floodfills not yet asked, so that UNSURE replies cannot cause a tight loop. */
     private void askOthersAtOnce() {
-        while (wantsAnotherAnswer() && !listener.givesWay() && tunnelRpc.mayRetry()) {
-            if (ask(false, false) == 0) return;
+        boolean wasHeld = heldSince != Timers.NEVER;
+        while (wantsAnotherAnswer() && mayAskOrAwaitTurn()) {
+            long timeout = ask(false, false);
+            if (timeout == 0) return;
+            if (wasHeld || !queue.isEmpty()) timer.after(timeout);
         }
     }
 

@@ -1,9 +1,11 @@
 package org.hollowmere.core.netdb.client;
 
 import java.util.ArrayList;
+import org.hollowmere.core.time.RestartTimers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
@@ -53,9 +55,14 @@ public final class LookupClient {
         default boolean isUrgent() {
             return false;
         }
+
+        /** Whether it keeps its place in the queue of lookups, when it would otherwise time out there. */
+        default boolean isPatient() {
+            return false;
+        }
     }
 
-    private static final int MAX_AT_ONCE = 512;
+    private static final int MAX_AT_ONCE = 8_192;
 
     /**
      * How long a negative result is cached. Two lying cache nodes can hide a restart for this long, so it is well under
@@ -76,7 +83,7 @@ public final class LookupClient {
     private final ExpiringMap<LeaseSetCache.Key, Failure> negativeCache;
 
     private final Map<Query, Pending> pending = new LinkedHashMap<>();
-    private final LookupOrder order;
+    private final LookupQueue queue;
     private final Invitations invitations = new Invitations();
 
     public LookupClient(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, LookupObserver observer) {
@@ -84,7 +91,7 @@ public final class LookupClient {
         this.table = table;
         this.tunnelRpc = tunnelRpc;
         this.observer = observer;
-        this.order = new LookupOrder(env.timers());
+        this.queue = new LookupQueue(env.timers(), tunnelRpc::mayLookUp, tunnelRpc::onLookupWaiting);
         this.cache = new LeaseSetCache(env);
         this.negativeCache = new ExpiringMap<>(env.timers(), NEGATIVE_CACHE_MILLIS, 64);
     }
@@ -164,7 +171,7 @@ public final class LookupClient {
                     : DailyKeys.ofPrivateSite(
                             env.crypto(), query.key.invitations().getFirst().siteSecret(), day);
             var key = new BlindedKey(env.crypto().blind(address.reveal(), keys.blindingFactor()));
-            search = new Lookup(env, table, tunnelRpc, key, this);
+            search = new Lookup(env, table, tunnelRpc, queue, key, this);
         }
 
         @Override
@@ -241,23 +248,14 @@ public final class LookupClient {
         }
 
         @Override
-        public boolean givesWay() {
-            return order.givesWay(address);
-        }
-
-        @Override
-        public void onHeldBack() {
-            tunnelRpc.onLookupWaiting(order.onHeldBack(address));
-        }
-
-        @Override
-        public void onAsked() {
-            order.onAsked(address);
-        }
-
-        @Override
-        public void onMiss() {
-            order.onMiss(address);
+        public boolean keepPatientCallers() {
+            if (waiters.stream().noneMatch(waiter -> waiter.listener.isPatient())) return false;
+            Predicate<Waiter> leaves = waiter ->
+                    env.now() - waiter.requestedAt >= RestartTimers.LOOKUP_TIMEOUT && !waiter.listener.isPatient();
+            List<Waiter> leaving = waiters.stream().filter(leaves).toList();
+            waiters.removeIf(leaves);
+            for (Waiter waiter : leaving) waiter.listener.onFailed(Failure.TIMEOUT);
+            return true;
         }
 
         @Override
@@ -300,7 +298,6 @@ public final class LookupClient {
             LeaseSet newest = cache.put(query.key, record.freshness(), leaseSet, found.others());
             if (newest == null) return null;
             negativeCache.remove(query.key);
-            order.onFound(address);
             return newest;
         }
 

@@ -50,7 +50,6 @@ public final class TunnelRpcClient {
     private final Tunnels tunnels;
     private final Set<Contact> cardsToAvoid;
     private final RpcTimeout margin = new RpcTimeout();
-    private final TokenBucket retries;
     private final TokenBucket congestedRequests;
     private final ExpiringMap<Long, Awaited> awaited;
 
@@ -65,7 +64,6 @@ public final class TunnelRpcClient {
         this.cardsToAvoid = cardsToAvoid;
         this.env = env;
         this.tunnels = tunnels;
-        retries = new TokenBucket(env.timers(), 6, 120);
         congestedRequests = new TokenBucket(env.timers(), 1, 3);
         awaited = new ExpiringMap<>(env.timers(), 15_000, 4096);
         silent = new ExpiringMap<>(env.timers(), 30_000, 32);
@@ -221,11 +219,6 @@ public final class TunnelRpcClient {
 
     void onHeard(RouterInfo floodfill) {
         silent.remove(floodfill.id().revealPrefix());
-    }
-
-    /** A retry budget, so that retries do not add to the load on floodfills that are already slow. */
-    boolean mayRetry() {
-        return retries.has() && mayLookUp() && retries.take();
     }
 
     ReturnAddress awaitReply(TunnelPair pair, Consumer<NetDbReply> listener) {

@@ -403,6 +403,11 @@ final class StreamConnection
     }
 
     @Override
+    public boolean isPatient() {
+        return !sendBuffer.isEmpty();
+    }
+
+    @Override
     public Place place() {
         return place;
     }

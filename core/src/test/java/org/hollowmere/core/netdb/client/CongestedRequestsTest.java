@@ -45,7 +45,7 @@ class CongestedRequestsTest {
     void aReportedQueueDoesNotRationTheAsksOfLookups() {
         load.setQueueDelays(300, 300, 300, 300);
 
-        assertThat(IntStream.range(0, 60)).allMatch(_ -> tunnelRpc.mayRetry());
+        assertThat(IntStream.range(0, 60)).allMatch(_ -> tunnelRpc.mayLookUp());
     }
 
     @Test
