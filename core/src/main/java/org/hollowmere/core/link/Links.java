@@ -347,6 +347,11 @@ public final class Links {
         return context.capacity().knownKbit();
     }
 
+    /** What the operator allows, or {@link #NO_LIMIT}. */
+    public int limitKbit() {
+        return context.capacity().limitKbit();
+    }
+
     /** Closes every link, and tells its neighbour before this returns. None counts as failed. */
     public void closeAll() {
         table.closeAll();

@@ -552,8 +552,10 @@ final class StreamConnection
             deliveredAs = cloves.ack().kind();
         long acknowledged = sendBuffer.bytesAcknowledged();
         sender.onCloves(counter, cloves, fate);
-        if (after > before || sendBuffer.bytesAcknowledged() > acknowledged)
+        if (after > before || sendBuffer.bytesAcknowledged() > acknowledged) {
             context.admission().onArrived(peer);
+            countBacklog(); // Before the listener sends more, which would hide what has arrived.
+        }
         if (after > before) sender.onDelivered();
         if (!ended && (after > before || fate == Fate.NEW)) place.onUsed();
         if (cloves.renewal() != null) onRenewal(sender, cloves.renewal());

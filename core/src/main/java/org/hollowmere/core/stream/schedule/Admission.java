@@ -144,6 +144,16 @@ public final class Admission {
 
         /** The stream now has so much to send, and goes on with a message of that size. */
         public void update(int messageBytes, int unsentBytes, Backlog.Part next) {
+            if (next.inTransit() == part.inTransit()) {
+                count(messageBytes, unsentBytes, next);
+                return;
+            }
+            long before = costTo(peer);
+            count(messageBytes, unsentBytes, next);
+            allowances.onChange(peer, before, costTo(peer), true);
+        }
+
+        private void count(int messageBytes, int unsentBytes, Backlog.Part next) {
             if (conversations.inTransit() == 0) arrivedAt = timers.now();
             boolean moved = next.inTransit() != part.inTransit();
             backlog(lane).remove(peer, part);
@@ -156,7 +166,9 @@ public final class Admission {
         }
 
         public void close() {
-            update(0, 0, new Backlog.Part(0, 0, 0));
+            long before = costTo(peer);
+            count(0, 0, new Backlog.Part(0, 0, 0));
+            allowances.onChange(peer, before, costTo(peer), false);
             waiting.remove(this);
             if (equals(nextTransfer)) nextTransfer = null;
             onLastMessage();
@@ -171,6 +183,7 @@ public final class Admission {
             if (!fits(forPeer, toPeer, AHEAD_MILLIS) || !fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)) {
                 return Bottleneck.PEER;
             }
+            if (!allowances.admits(peer, conversations.costTo(peer), messageBytes)) return Bottleneck.PEER;
             if (beyondATurn == 0 && isReservationFree()) return null;
             return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
         }
@@ -185,8 +198,10 @@ public final class Admission {
                     (double) conversations.queued(),
                     conversations.peersQueued() * (double) (forPeer + SendScheduler.QUANTUM));
             if (rate == 0 && ahead + beyondATurn == 0) return true;
-            if (!scheduler.areQueuesReported()) return fits(ahead + beyondATurn / 2.0, rate, WAIT_FOR_LINE_MILLIS);
-            return fits(ahead, scheduler.measuredPerSecond(Lane.CONVERSATIONS), WAIT_MILLIS)
+            double known = scheduler.knownPerSecond(Lane.CONVERSATIONS);
+            if (!scheduler.areQueuesReported())
+                return fits(ahead + beyondATurn / 2.0, Math.min(rate, known), WAIT_FOR_LINE_MILLIS);
+            return fits(ahead, known, WAIT_MILLIS)
                     && fitsBefore(
                             conversations.firstDeadline(deadline) - WAIT_MILLIS,
                             conversations.queued() + beyondATurn,
@@ -210,13 +225,17 @@ public final class Admission {
             double toPeer = scheduler.bytesPerSecondTo(peer);
             if (!fits(unsent, toPeer, AHEAD_MILLIS)
                     || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
-            double rate = scheduler.bytesPerSecond(Lane.TRANSFERS);
+            long placeKeptUntil = timers.now() + AHEAD_MILLIS / 2;
+            if (!allowances.admitsInTurn(peer, costTo(peer), messageBytes, this, placeKeptUntil)) return Bottleneck.PEER;
+            double rate = Math.min(scheduler.bytesPerSecond(Lane.TRANSFERS), scheduler.mostPerSecond());
             boolean isOthersTurn = timers.now() < nextTransferUntil && !equals(nextTransfer);
             if (isOthersTurn || !fits(unsent, rate, AHEAD_MILLIS)) return scheduler.ownBottleneck();
-            if (fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, rate)) return null;
+            // A message that would be alone finds out what an idle line carries.
+            double known = transfers.queued() == 0 ? rate : Math.min(rate, scheduler.knownPerSecond(Lane.TRANSFERS));
+            if (fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, known)) return null;
             if (unsent == 0 && fitsBefore(deadline, 0, messageBytes, rate)) {
                 nextTransfer = this;
-                nextTransferUntil = timers.now() + AHEAD_MILLIS / 2;
+                nextTransferUntil = placeKeptUntil;
             }
             return scheduler.ownBottleneck();
         }
@@ -232,6 +251,7 @@ public final class Admission {
     private final SendScheduler scheduler;
     private final StarvationGuard starvation;
     private final OverloadBreaker breaker;
+    private final PeerAllowances allowances;
     private final Timer review;
     private final Backlog conversations = new Backlog();
     private final Backlog transfers = new Backlog();
@@ -261,6 +281,7 @@ public final class Admission {
         this.manyPagesAt = timers.now();
         this.starvation = new StarvationGuard(timers);
         this.breaker = new OverloadBreaker(timers, scheduler::areRoutersOverloaded);
+        this.allowances = new PeerAllowances(timers);
         this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
     }
@@ -336,6 +357,10 @@ public final class Admission {
     /** Whether it is longer than a turn, and yet a conversation unless there are many like it. */
     private static boolean isPage(int messageBytes) {
         return messageBytes > SendScheduler.QUANTUM && messageBytes <= TRANSFER_BYTES;
+    }
+
+    private long costTo(Address peer) {
+        return conversations.costTo(peer) + transfers.costTo(peer);
     }
 
     private Backlog backlog(Lane lane) {

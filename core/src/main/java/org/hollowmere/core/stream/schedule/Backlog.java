@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The sums of what a destination's streams have accepted in one lane, and have yet to get to their peers. */
@@ -18,6 +19,7 @@ public final class Backlog {
     public record Part(int inTransit, int queued, long deadline) {}
 
     private final Map<Address, Integer> inTransitByPeer = new HashMap<>(2);
+    private final Map<Address, Integer> streamsByPeer = new HashMap<>(2);
     private final Map<Address, Integer> queuedByPeer = new HashMap<>(2);
     private final TreeMap<Long, Integer> deadlines = new TreeMap<>();
     private long inTransit;
@@ -38,6 +40,11 @@ public final class Backlog {
 
     int inTransitTo(Address peer) {
         return inTransitByPeer.getOrDefault(peer, 0);
+    }
+
+    /** The same with a datagram more for each stream, since streams share none. */
+    long costTo(Address peer) {
+        return inTransitTo(peer) + (long) CellFormat.MAX_DATAGRAM * streamsByPeer.getOrDefault(peer, 0);
     }
 
     int peersInTransit() {
@@ -61,6 +68,7 @@ public final class Backlog {
         if (part.inTransit == 0) return;
         inTransit += (long) sign * part.inTransit;
         inTransitByPeer.merge(peer, sign * part.inTransit, Backlog::sumUnlessZero);
+        streamsByPeer.merge(peer, sign, Backlog::sumUnlessZero);
         if (part.queued == 0) return;
         queued += (long) sign * part.queued;
         queuedByPeer.merge(peer, sign * part.queued, Backlog::sumUnlessZero);

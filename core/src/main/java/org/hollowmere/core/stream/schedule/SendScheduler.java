@@ -39,6 +39,12 @@ public final class SendScheduler {
 
     private static final long PEER_LIFETIME_MILLIS = 60_000;
 
+    /** Of a line's bytes. The rest are headers, acknowledgements and the tunnels' upkeep. */
+    private static final double PAYLOAD_SHARE = 0.8;
+
+    /** What messages get of a line of 128 kbit/s. */
+    private static final double UNKNOWN_LINE_PER_SECOND = 8_000;
+
     static final int MAX_PEERS = 1024;
     private static final int MAX_RECENT_SENDS = 1024;
     private static final int MAX_PASSED_OVER = 64;
@@ -166,10 +172,22 @@ public final class SendScheduler {
     }
 
     /** What the lane has sent while it had a queue. Two of the smallest tunnels reserve a datagram a second. */
-    double measuredPerSecond(Lane lane) {
+    private double measuredPerSecond(Lane lane) {
         return Math.max(lane(lane).bytesPerSecond(), CellFormat.MAX_DATAGRAM);
     }
 
+    /** The rate by which a queue may grow: what the lane has just sent, or after a pause what the line is known to carry. */
+    double knownPerSecond(Lane lane) {
+        double measured = measuredPerSecond(lane);
+        if (Double.isFinite(measured)) return Math.min(measured, mostPerSecond());
+        return Math.min(Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND), mostPerSecond());
+    }
+
+    double mostPerSecond() {
+        return PAYLOAD_SHARE * env.tunnels().line().limit();
+    }
+
+    /** The rate to which queues limit the lane just now. It is unlimited if there are none. */
     double bytesPerSecond(Lane lane) {
         return Math.min(allowedPerSecond(lane), measuredPerSecond(lane));
     }

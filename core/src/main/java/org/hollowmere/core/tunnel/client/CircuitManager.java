@@ -261,6 +261,10 @@ public final class CircuitManager {
         return links.queueDelayMillis(Link.Priority.BEST_EFFORT) >= BUSY_UPLINK_MILLIS;
     }
 
+    Tunnels.Line line() {
+        return new Tunnels.Line(links.knownCapacityKbit() * 1000 / 8.0, links.limitKbit() * (1000 / 8.0));
+    }
+
     double idleBytesPerSecond() {
         return links.isIdle() ? links.knownCapacityKbit() * 1000 / 8.0 : 0;
     }

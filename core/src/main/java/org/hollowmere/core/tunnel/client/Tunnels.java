@@ -37,6 +37,18 @@ public interface Tunnels {
 
     CongestionState load();
 
+    /**
+     * The rate of the router's own line, in bytes a second.
+     *
+     * @param known what it has been stated, measured or seen to carry. An idle line may carry far more
+     * @param limit what its operator allows
+     */
+    record Line(double known, double limit) {}
+
+    default Line line() {
+        return new Line(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+    }
+
     /** Whether the router's own line has a standing queue. */
     default boolean isUplinkBacklogged() {
         return false;
