@@ -66,6 +66,7 @@ public final class SendScheduler {
     private final ExpiringMap<Address, PeerFlow> peers;
     private final LaneQueue conversations;
     private final LaneQueue transfers;
+    private final LateTransfers late;
     private final FairQueue<Traffic> classes;
     private final FairQueue.Flow<Traffic> urgentClass = new FairQueue.Flow<>(Traffic.URGENT);
     private final FairQueue.Flow<Traffic> answerClass = new FairQueue.Flow<>(Traffic.ANSWERS);
@@ -83,6 +84,7 @@ public final class SendScheduler {
         this.peers = new ExpiringMap<>(env.timers(), PEER_LIFETIME_MILLIS, MAX_PEERS);
         this.conversations = new LaneQueue(env.timers());
         this.transfers = new LaneQueue(env.timers());
+        this.late = new LateTransfers(env.timers());
         this.classes = new FairQueue<>(env.timers(), CellFormat.MAX_DATAGRAM);
     }
 
@@ -118,6 +120,7 @@ public final class SendScheduler {
     /** Queues a stream that has fragments to send. One that is already queued keeps its position. */
     public void request(Sender stream, ReadyQueue peer) {
         peer.add(stream);
+        if (peer.lane == Lane.TRANSFERS) late.update(stream);
         activate(peer);
     }
 
@@ -128,6 +131,7 @@ public final class SendScheduler {
 
     public void withdraw(Sender stream, ReadyQueue peer) {
         peer.remove(stream);
+        late.remove(stream);
         lane(peer.lane).update(peer);
     }
 
@@ -299,7 +303,9 @@ public final class SendScheduler {
                 case URGENT -> sendUrgent(urgentPassedOver);
                 case ANSWERS -> sendAnswer(answersPassedOver);
                 case CONVERSATIONS -> conversations.serveNext();
-                case TRANSFERS -> transfers.serveNext();
+                case TRANSFERS -> {
+                    if (!late.serveFirst()) transfers.serveNext();
+                }
             }
             classes.onSent(turn, bytesInTurn);
         }
@@ -307,6 +313,7 @@ public final class SendScheduler {
         answersPassedOver.reversed().forEach(answering::addFirst);
         conversations.endRound();
         transfers.endRound();
+        late.endRound();
     }
 
     private void sendUrgent(List<Sender> passedOver) {
