@@ -107,6 +107,11 @@ final class SleepingStream implements Stream {
     }
 
     @Override
+    public void checkPeer() {
+        if (bound != null) bound.checkPeer();
+    }
+
+    @Override
     public Receipt deliveredAs() {
         return bound == null ? Receipt.ACKNOWLEDGED : bound.deliveredAs();
     }

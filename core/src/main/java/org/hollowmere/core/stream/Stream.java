@@ -79,6 +79,12 @@ public interface Stream {
     /** Says that the peer acknowledges each message as it arrives. Room then does not depend on how fast its receipts have come. */
     default void expectPromptReceipts() {}
 
+    /**
+     * Ends the stream with TIMEOUT, unless something comes from its peer within the time of a message. It needs no room, and the
+     * peer's application sees nothing of it.
+     */
+    default void checkPeer() {}
+
     /** Accepts no more messages, and ends the stream in both directions once each accepted one has an outcome. */
     void close();
 

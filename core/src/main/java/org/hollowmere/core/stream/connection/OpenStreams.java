@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.hollowmere.core.stream.schedule.Slices;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -35,6 +36,7 @@ final class OpenStreams {
     private final Map<Set<Tunnel.Inbound>, SequencedSet<Entry>> parked = new LinkedHashMap<>(0);
 
     private final Queue<SequencedSet<Entry>> toTell = new ArrayDeque<>(0);
+    private final Timers timers;
     private final Timer telling;
     private int count;
 
@@ -72,6 +74,7 @@ final class OpenStreams {
     }
 
     OpenStreams(Timers timers) {
+        this.timers = timers;
         telling = timers.timer(this::tellSome);
     }
 
@@ -96,7 +99,7 @@ final class OpenStreams {
     }
 
     void onTunnelsChanged() {
-        List.copyOf(awake).forEach(this::tell);
+        Slices.visit(timers, List.copyOf(awake), this::tellUnlessEnded);
         for (Set<Tunnel.Inbound> tunnels : List.copyOf(parked.keySet())) {
             if (!tunnels.stream().allMatch(Tunnel::isInService)) toTell.add(parked.remove(tunnels));
         }
@@ -120,6 +123,10 @@ final class OpenStreams {
             if (toTell.element().isEmpty()) toTell.remove();
         }
         if (!toTell.isEmpty()) telling.after(TELL_EVERY_MILLIS);
+    }
+
+    private void tellUnlessEnded(Entry entry) {
+        if (entry.set.contains(entry)) tell(entry);
     }
 
     private void tell(Entry entry) {

@@ -279,6 +279,12 @@ final class StreamConnection
     }
 
     @Override
+    public void checkPeer() {
+        if (streamSender != null) streamSender.checkPeer();
+        wake();
+    }
+
+    @Override
     public Receipt deliveredAs() {
         return deliveredAs;
     }
@@ -326,7 +332,11 @@ final class StreamConnection
         if (ended || !lookups.isPutOff()) return;
         boolean isOurs = invitation == null || invitation.readerSecret().equals(found.readerSecret());
         if (isOurs && found.version() > version) learn(found);
-        else context.streamTable().awaitLookup(this);
+        else awaitLookup();
+    }
+
+    private void awaitLookup() {
+        context.streamTable().awaitLookup(this, version);
     }
 
     boolean hasSession() {
@@ -657,7 +667,7 @@ final class StreamConnection
         if (streamSender != null) streamSender.advance();
         if (streamSender == null ? race == null && !sendBuffer.isEmpty() : streamSender.wantsLookup()) {
             lookups.ask(peer, version, !sendBuffer.isEmpty(), streamSender != null && streamSender.owesLeases(), this);
-            if (lookups.isPutOff()) context.streamTable().awaitLookup(this);
+            if (lookups.isPutOff()) awaitLookup();
         }
         if (streamSender != null && streamSender.takeRecheck()) {
             lookups.askNow(peer, streamSender.isBarred() ? version : NO_VERSION, this);

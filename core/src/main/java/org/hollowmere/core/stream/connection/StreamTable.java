@@ -1,10 +1,7 @@
 package org.hollowmere.core.stream.connection;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Slot;
@@ -14,6 +11,7 @@ import org.hollowmere.core.stream.memory.AcceptedPlaces;
 import org.hollowmere.core.stream.memory.Occupant;
 import org.hollowmere.core.stream.memory.StreamMemory;
 import org.hollowmere.core.stream.memory.StreamPlaces;
+import org.hollowmere.core.stream.schedule.Slices;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
@@ -27,13 +25,13 @@ final class StreamTable {
 
     private record Found(long incarnation, List<Lease> leases) {}
 
+    private final Timers timers;
     private final OpenStreams open;
     private final LinkedHashSet<StreamConnection> lingering = new LinkedHashSet<>(2);
     private final ExpiringMap<Router, Found> lastFound;
     private final ExpiringMap<Address, SlotRotation> rotations;
 
-    /** By peer, the open streams that want a lease set and may not ask for one yet. */
-    private final Map<Address, Set<StreamConnection>> awaitingLookup = new HashMap<>(0);
+    private final LookupWaiters awaitingLookup = new LookupWaiters();
 
     /** Apart from the application's own, which strangers therefore cannot push out. */
     final AcceptedPlaces acceptedPlaces;
@@ -44,7 +42,7 @@ final class StreamTable {
     final StreamPlaces lingeringPlaces;
 
     StreamTable(StreamEnvironment env, StreamMemory memory) {
-        Timers timers = env.timers();
+        this.timers = env.timers();
         this.rotations = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
         this.lastFound = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
         this.open = new OpenStreams(timers);
@@ -74,22 +72,21 @@ final class StreamTable {
         open.onTunnelsChanged();
     }
 
-    void awaitLookup(StreamConnection stream) {
-        awaitingLookup
-                .computeIfAbsent(stream.peer(), _ -> new LinkedHashSet<>(2))
-                .add(stream);
+    void awaitLookup(StreamConnection stream, long version) {
+        awaitingLookup.add(stream, version);
     }
 
     /** Passes what one stream has found to those that wait to ask. A restart is told to all, so that none need time out. */
     void onFound(Address peer, LeaseSet found) {
-        Set<StreamConnection> waiting = awaitingLookup.remove(peer);
-        if (waiting != null) waiting.forEach(stream -> stream.onFoundByAnother(found));
+        awaitingLookup.takeOlderThan(peer, found.version()).forEach(stream -> stream.onFoundByAnother(found));
         var router = new Router(peer, found.slot().number());
         Found before = lastFound.get(router);
         lastFound.put(router, new Found(found.incarnation(), found.leases()));
         if (before == null || before.incarnation == found.incarnation()) return;
-        for (StreamConnection stream : open())
-            if (stream.peer().equals(peer) && stream.hasSession()) stream.learn(found);
+        List<StreamConnection> toPeer = open().stream()
+                .filter(stream -> stream.peer().equals(peer) && stream.hasSession())
+                .toList();
+        Slices.visit(timers, toPeer, stream -> stream.learn(found));
     }
 
     /** The leases that any stream's lookup has lately found for this incarnation of the peer. */
@@ -107,8 +104,7 @@ final class StreamTable {
     }
 
     void onEnded(StreamConnection stream) {
-        Set<StreamConnection> waiting = awaitingLookup.get(stream.peer());
-        if (waiting != null && waiting.remove(stream) && waiting.isEmpty()) awaitingLookup.remove(stream.peer());
+        awaitingLookup.remove(stream);
         acceptedPlaces.cancelNotice(stream);
         lingering.add(stream);
     }

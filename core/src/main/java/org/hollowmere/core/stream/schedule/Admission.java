@@ -377,13 +377,15 @@ public final class Admission {
         var inOrder = new ArrayList<>(drains ? waiting : waiting.reversed());
         Map<Address, Long> byPeer = waiting.stream().collect(groupingBy(account -> account.peer, counting()));
         inOrder.sort(Comparator.comparingLong(account -> byPeer.getOrDefault(account.peer, 0L)));
-        for (Account account : inOrder) {
-            account.askedAgain = false;
-            account.offerRoom.run();
-            // One that something else holds back now is called back by that.
-            if (!account.askedAgain) waiting.remove(account);
-            else if (!account.started && account.waitingSince <= timers.now() - REFUSE_AFTER_MILLIS)
-                account.refuse.run();
-        }
+        Slices.visit(timers, inOrder, this::review);
+    }
+
+    private void review(Account account) {
+        if (!waiting.contains(account)) return;
+        account.askedAgain = false;
+        account.offerRoom.run();
+        // One that something else holds back now is called back by that.
+        if (!account.askedAgain) waiting.remove(account);
+        else if (!account.started && account.waitingSince <= timers.now() - REFUSE_AFTER_MILLIS) account.refuse.run();
     }
 }

@@ -51,6 +51,8 @@ public final class PeerFlow {
     /** So that a few streams try for all, while the peer is silent. */
     public final RetryBudget retries;
 
+    public final RetryQueue retryQueue;
+
     private final Timers timers;
     private final StreamRtt roundTrips;
     private final Consumer<ReadyQueue> onSendable;
@@ -69,6 +71,7 @@ public final class PeerFlow {
         this.roundTrips = roundTrips;
         this.onSendable = onSendable;
         this.retries = new RetryBudget(timers);
+        this.retryQueue = new RetryQueue(timers);
     }
 
     public ReadyQueue queue(Lane lane) {
@@ -103,6 +106,7 @@ public final class PeerFlow {
 
     public void onArrived(Lease lease) {
         arrivedAt = timers.now();
+        retryQueue.onAnswered();
         Gateway gateway = gateways.get(lease.id());
         if (gateway != null) gateway.goneUntil = Long.MIN_VALUE;
     }

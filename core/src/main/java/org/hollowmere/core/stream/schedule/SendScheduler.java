@@ -49,6 +49,9 @@ public final class SendScheduler {
     private static final int MAX_RECENT_SENDS = 1024;
     private static final int MAX_PASSED_OVER = 64;
 
+    /** Full tunnels end a round of sending, but streams that find no route fill none. */
+    private static final int MAX_TURNS_AT_ONCE = 2 * Slices.STREAMS_IN_A_TURN;
+
     private enum Traffic {
         URGENT,
         ANSWERS,
@@ -257,12 +260,14 @@ public final class SendScheduler {
 
     /** Passes a NACK to the streams that recently sent to its lease. */
     public void onNack(long target, Nack nack, long waitMillis) {
-        recentSends.stream()
+        List<Sender> concerned = recentSends.stream()
                 .filter(send -> send.target == target && env.now() - send.at <= NACK_MILLIS)
                 .map(Send::stream)
                 .distinct()
-                .toList()
-                .forEach(sender -> sender.onNack(target, nack, waitMillis));
+                .toList();
+        // Each of a burst's datagrams brings the same news. A stream hears it once, until it sends there again.
+        if (nack == Nack.UNKNOWN || nack == Nack.UNREACHABLE) recentSends.removeIf(send -> send.target == target);
+        concerned.forEach(sender -> sender.onNack(target, nack, waitMillis));
     }
 
     private LaneQueue lane(Lane lane) {
@@ -282,15 +287,17 @@ public final class SendScheduler {
     }
 
     private void run() {
-        if (canSend()) sendWhileThereIsRoom();
-        scheduled = false;
+        scheduled = canSend() && sendWhileThereIsRoom();
+        if (scheduled) env.timers().after(1, this::run);
     }
 
-    private void sendWhileThereIsRoom() {
+    /** Returns whether it stopped only to end the router's turn. */
+    private boolean sendWhileThereIsRoom() {
         if (transfers.hasCandidate()) weighTransfers();
         List<Sender> urgentPassedOver = new ArrayList<>(0);
         List<Sender> answersPassedOver = new ArrayList<>(0);
-        while (true) {
+        int turnsLeft = MAX_TURNS_AT_ONCE;
+        for (; turnsLeft > 0; turnsLeft--) {
             boolean open = isAnyWindowOpen(Lane.CONVERSATIONS);
             classes.setActive(urgentClass, !urgent.isEmpty() && urgentPassedOver.size() < MAX_PASSED_OVER);
             classes.setActive(answerClass, !answering.isEmpty() && answersPassedOver.size() < MAX_PASSED_OVER);
@@ -304,7 +311,7 @@ public final class SendScheduler {
                 case ANSWERS -> sendAnswer(answersPassedOver);
                 case CONVERSATIONS -> conversations.serveNext();
                 case TRANSFERS -> {
-                    if (!late.serveFirst()) transfers.serveNext();
+                    if (!late.serveFirst() && transfers.hasCandidate()) transfers.serveNext();
                 }
             }
             classes.onSent(turn, bytesInTurn);
@@ -314,6 +321,7 @@ public final class SendScheduler {
         conversations.endRound();
         transfers.endRound();
         late.endRound();
+        return turnsLeft == 0;
     }
 
     private void sendUrgent(List<Sender> passedOver) {

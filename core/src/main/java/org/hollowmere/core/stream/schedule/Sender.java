@@ -36,5 +36,8 @@ public interface Sender {
 
     long oldestAcceptedAt();
 
+    /** It may try again, after a rest in its peer's {@link RetryQueue}. */
+    void onRested();
+
     void onNack(long target, Nack nack, long waitMillis);
 }

@@ -3,6 +3,7 @@ package org.hollowmere.core.stream.send;
 import java.util.List;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Tunnel;
 
@@ -55,6 +56,12 @@ final class ProbeTimer {
     /** Shortens the idle timeouts. A busy gateway may drop the peer's END, which is not retransmitted. */
     void expectSilentEnd() {
         shortIdle = true;
+    }
+
+    /** Probes at once, and gives the peer as long to answer as a message would. */
+    void checkPeer() {
+        pushAt = Math.min(pushAt, env.now());
+        peerGoneAt = Math.min(peerGoneAt, env.now() + OutcomeDeadline.FAIL_AFTER_MILLIS);
     }
 
     boolean isDue() {

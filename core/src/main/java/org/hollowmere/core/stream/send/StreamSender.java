@@ -12,6 +12,7 @@ import org.hollowmere.core.stream.receive.ReceiveBuffer;
 import org.hollowmere.core.stream.schedule.Admission;
 import org.hollowmere.core.stream.schedule.PeerFlow;
 import org.hollowmere.core.stream.schedule.ReadyQueue;
+import org.hollowmere.core.stream.schedule.RetryQueue;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.stream.schedule.Sender;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
@@ -124,6 +125,9 @@ public final class StreamSender implements Sender {
 
     private boolean paused;
 
+    /** Where it rests, while its peer is silent and others try for it. */
+    private @Nullable RetryQueue restingIn;
+
     private boolean receiptsAwaited = true;
     private boolean heardFromPeer;
     private boolean peerJustStarted;
@@ -181,6 +185,13 @@ public final class StreamSender implements Sender {
         paused = pause;
     }
 
+    @Override
+    public void onRested() {
+        if (restingIn == null) return;
+        endRest();
+        owner.wake();
+    }
+
     public void onChosen() {
         asksFirst = false;
     }
@@ -224,7 +235,7 @@ public final class StreamSender implements Sender {
 
     @Override
     public boolean hasData() {
-        if (paused || (asksFirst && lossDetector.isAwaiting())) return false;
+        if (isPaused() || (asksFirst && lossDetector.isAwaiting())) return false;
         return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
     }
 
@@ -257,7 +268,7 @@ public final class StreamSender implements Sender {
     }
 
     public boolean wantsLookup() {
-        if (paused) return false;
+        if (isPaused()) return false;
         if (!initPacer.maySend()) return refresh.isWanted() && !initPacer.isBarred();
         int tolerated = env.load().isCongested() ? 2 : session.isEstablished() ? 1 : 0;
         return refresh.isWanted() || lossDetector.timeouts() > tolerated;
@@ -281,6 +292,7 @@ public final class StreamSender implements Sender {
         // Named before any is dropped for its gateway's role, so that the peer learns nothing of our view of roles.
         writer.onLookedUp(drawn.subList(0, Math.min(drawn.size(), Cloves.MAX_LEASES)));
         boolean news = routes.onLookedUp(drawn) && newer;
+        if (news) endRest();
         // An idle stream's probes are so far apart that the strikes against its old route may have lapsed.
         if (news && lossDetector.timeouts() > 0 && sendBuffer.isEmpty()) routes.forgetPreferred();
         if (outgrown || (news && lossDetector.timeouts() > 0))
@@ -319,6 +331,7 @@ public final class StreamSender implements Sender {
         if (!cloves.known().isEmpty()) replyLeases.onKnownToPeer(cloves.known());
         heardFromPeer = true;
         paused = false;
+        endRest();
         probeTimer.onHeard(!cloves.fragments().isEmpty());
         pendingAcks.onDatagram(counter, cloves, fate, scheduler.areAcksQueuing(), env.now());
     }
@@ -338,6 +351,10 @@ public final class StreamSender implements Sender {
 
     public boolean isResponder() {
         return responder;
+    }
+
+    public void checkPeer() {
+        probeTimer.checkPeer();
     }
 
     public void expectSilentEnd() {
@@ -470,6 +487,7 @@ public final class StreamSender implements Sender {
             // A destination that is flooded with session inits drops some silently.
             if (initPacer.isPeerBusy() && !session.isEstablished()) initPacer.onTurnedAway();
             else replyLeases.suspect();
+            restIfPeerIsSilent();
         }
         if (env.now() >= retryAt) retryAt = Timers.NEVER;
         // Fragments that now have no route may have arrived earlier, and a probe is allowed on routes that they are
@@ -554,6 +572,7 @@ public final class StreamSender implements Sender {
     public void stop(End last) {
         end = last;
         lossDetector.clear();
+        endRest();
         scheduler.remove(this);
         leaveQueue();
     }
@@ -649,11 +668,26 @@ public final class StreamSender implements Sender {
     }
 
     private boolean isProbeDue() {
-        return probeTimer.isDue() && !initPacer.isBarred() && !asksFirst && !paused;
+        return probeTimer.isDue() && !initPacer.isBarred() && !asksFirst && !isPaused();
     }
 
     private Progress onNoRoute() {
         return onNoRoute(routes.obstacle());
+    }
+
+    private boolean isPaused() {
+        return paused || restingIn != null;
+    }
+
+    /** After a failed try. Returns whether it rests. */
+    private boolean restIfPeerIsSilent() {
+        if (restingIn == null && flow != null && flow.retryQueue.onFailed(this)) restingIn = flow.retryQueue;
+        return restingIn != null;
+    }
+
+    private void endRest() {
+        if (restingIn != null) restingIn.remove(this);
+        restingIn = null;
     }
 
     private Progress onNoRoute(RouteSelector.Obstacle obstacle) {
@@ -675,6 +709,7 @@ public final class StreamSender implements Sender {
                 retryAt = env.sooner(routes.backoffEndsAt(), lookupAt);
                 if (env.now() >= lookupAt && refresh.request()) owner.wake();
                 takeSpareUnlessLookupsWork();
+                if (restIfPeerIsSilent()) retryAt = Timers.NEVER;
             }
             case NO_LEASE -> {
                 // A new peer's reply leases may arrive just after its first fragment.
@@ -682,6 +717,7 @@ public final class StreamSender implements Sender {
                 if (!expectsLeases && refresh.request()) owner.wake();
                 retryAt = Math.min(retryAt, env.now() + NO_ROUTE_RETRY_MILLIS);
                 takeSpareUnlessLookupsWork();
+                if (restIfPeerIsSilent()) retryAt = Timers.NEVER;
             }
         }
         owner.rearm();
