@@ -18,6 +18,7 @@ class BusyPeerTest {
 
     @Test
     void itsShareGetsThroughAndTheRestAreRefusedWithinTenSecondsHavingSentNothing() {
+        world.admitsSurges = true;
         bob.publishShare(PreKey.FULL_SHARE / 4);
         List<Letter> letters = firstContacts(200);
         world.run(10_000);
@@ -101,6 +102,7 @@ class BusyPeerTest {
 
     @Test
     void aPeerWithManyStreamsSoonForgetsOneWhoseEndWasLostAndKeepsAnIdleOne() {
+        world.admitsSurges = true;
         world.plan = new MemoryPlan(140 << 20, false); // These streams take over three quarters of its places.
         bob.restart();
         firstContacts(1_025);

@@ -49,6 +49,7 @@ class ReceiptSizeTest {
 
     @Test
     void whileAcksQueueTheyCarryNoLeasesAndTheStreamsLookThemUp() {
+        world.admitsSurges = true;
         List<Stream> streams = openStreams(200);
         bob.uplinkDatagrams = 50;
         streams.forEach(stream -> alice.app().send(stream, 100));

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application that reads steadily, but more slowly than its peer writes. */
 @Tag("slow")
@@ -33,7 +32,6 @@ class SteadyReaderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/two-senders-fail-a-steady-reader.md")
     void soIsASecondStreamToTheSameReader() {
         var world = new FakeNetwork(1);
         FakeDestination alice = world.destination();

@@ -41,6 +41,7 @@ class StreamAdmissionTest {
 
     @Test
     void aNewStreamDoesNotWaitBehindASurgeThatWasAdmitted() {
+        world.admitsSurges = true;
         alice.uplinkDatagrams = 30;
         var surge = new ArrayList<Letter>();
         for (int i = 0; i < 200; i++) surge.add(alice.app().send(connect(bob.address), 100));
@@ -70,6 +71,7 @@ class StreamAdmissionTest {
 
     @Test
     void aStandingQueueOfAcknowledgementsDoesNotShutMessagesOut() {
+        world.admitsSurges = true;
         alice.uplinkDatagrams = 30;
         for (int i = 0; i < 500; i++) carol.app().send(carol.app().connect(alice.address), 100);
         world.run(3_000);

@@ -42,6 +42,9 @@ final class FakeNetwork {
     double lookupTimeout;
     double staleLookup;
 
+    /** As if every peer had just been measured as fast, for tests of what follows a surge that was accepted. */
+    boolean admitsSurges;
+
     MemoryPlan plan = MemoryPlan.BASE;
     int jitterMillis = 5;
     int leastTunnelMillis = 100;

@@ -261,6 +261,11 @@ final class FakeTunnels implements Tunnels {
     }
 
     @Override
+    public int firstBytesToPeer() {
+        return world.admitsSurges ? Integer.MAX_VALUE : Tunnels.super.firstBytesToPeer();
+    }
+
+    @Override
     public boolean isInboundCongested() {
         return false;
     }

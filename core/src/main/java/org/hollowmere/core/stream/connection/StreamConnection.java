@@ -200,7 +200,7 @@ final class StreamConnection
         bind(winner, found);
         winner.onChosen();
         // What is stuck on its way to one slot must not keep new streams from the others.
-        admission.close();
+        admission.closeAnswered();
         admission = openAccount(winner.peer(), true);
         if (closing) admission.onLastMessage();
         return this;
@@ -510,7 +510,7 @@ final class StreamConnection
         admission.update(
                 sendBuffer.nextMessageBytes(),
                 unsent,
-                new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline()));
+                new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline(), opening > 0));
     }
 
     /**
@@ -686,7 +686,7 @@ final class StreamConnection
                     return;
                 }
                 long seq = receiveBuffer.handedOver();
-                receiveBuffer.onHandedOver();
+                receiveBuffer.onHandedOver(env.now());
                 knownToListener = true;
                 context.listener().onMessage(this, seq, frame.message(), env.now() + left);
             }

@@ -37,6 +37,7 @@ public final class ReceiveBudget {
     private final MemoryBudget<Reassembly> memory;
     private final OverflowMemory overflow;
     private final Loans loans;
+    private final ReaderShares readerShares = new ReaderShares();
     private final RateMeter finished = new RateMeter(10_000);
     private final RateMeter unusedReservations = new RateMeter(10_000);
 
@@ -49,6 +50,10 @@ public final class ReceiveBudget {
         this.memory = new MemoryBudget<>(shared.receiving);
         this.overflow = new OverflowMemory(shared.overflow);
         this.loans = new Loans(shared.loans);
+    }
+
+    public ReaderShares readerShares() {
+        return readerShares;
     }
 
     /** The destination's outgoing messages borrow from them too. */

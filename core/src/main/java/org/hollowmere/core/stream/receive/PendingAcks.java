@@ -106,6 +106,7 @@ public final class PendingAcks {
             if (received.has(top - 1 - bit)) bitmap[bit / 8] |= (byte) (1 << (bit % 8));
         }
         int delay = (int) Math.min(now - latestAt, Ack.MAX_DELAY);
+        int window = receiveBuffer.window(now);
         return new Ack(
                 top,
                 received.has(latest) ? latest : top,
@@ -113,7 +114,8 @@ public final class PendingAcks {
                 receiveBuffer.receipts(),
                 receiveBuffer.receiptKind(),
                 full,
-                receiveBuffer.offerLoan(now),
+                window == 0 ? receiveBuffer.offerLoan(now) : 0,
+                window,
                 bitmap);
     }
 

@@ -8,6 +8,7 @@ import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.stream.memory.Loans;
 import org.hollowmere.core.stream.memory.MemoryBudget;
+import org.hollowmere.core.stream.memory.ReaderShares;
 import org.hollowmere.core.stream.memory.Reassembly;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
 import org.hollowmere.core.stream.memory.TransferDetector;
@@ -136,13 +137,19 @@ public final class ReceiveBuffer implements Reassembly {
         return tuner == null ? 0 : tuner.offer(receiveBudget.loans().limit(), now);
     }
 
+    /** How many messages its sender may have without a receipt, or {@link ReaderShares#NONE}. */
+    int window(long now) {
+        return unread() == 0 ? ReaderShares.NONE : receiveBudget.readerShares().window(now);
+    }
+
     /** The next message, if it is whole. It stays the next until {@link #onHandedOver}. */
     public @Nullable MessageFrame next() throws Malformed {
         IncomingMessage message = messages.get(handedOver);
         return message == null || !message.isWhole() ? null : message.frame();
     }
 
-    public void onHandedOver() {
+    public void onHandedOver(long now) {
+        receiveBudget.readerShares().onUnread(unread(), unread() + 1, now);
         IncomingMessage message = Objects.requireNonNull(messages.get(handedOver++));
         assert message.isWhole();
         message.onHandedOver();
@@ -153,12 +160,14 @@ public final class ReceiveBuffer implements Reassembly {
 
     /** Records that the application has the messages up to {@code seq}. Returns whether any was newly acknowledged. */
     public boolean acknowledge(long seq, long now) {
-        long before = receipts;
+        long unreadBefore = unread();
         for (; receipts <= seq && receipts < handedOver; receipts++) {
+            receiveBudget.readerShares().onRead(now - messages.firstEntry().getValue().firstSeen, now);
             int size = releaseOldest();
             if (tuner != null) tuner.onRead(size, now);
         }
-        return receipts > before;
+        receiveBudget.readerShares().onUnread(unreadBefore, unread(), now);
+        return unread() < unreadBefore;
     }
 
     /** The time by which the sender must have failed the oldest message here, and with it the stream. */
@@ -183,6 +192,7 @@ public final class ReceiveBuffer implements Reassembly {
     }
 
     public void clear(long now) {
+        receiveBudget.readerShares().onUnread(unread(), 0, now);
         forfeitReservations(now);
         receiveBudget.overflow().onFinished(this);
         while (!messages.isEmpty()) releaseOldest();
@@ -211,6 +221,10 @@ public final class ReceiveBuffer implements Reassembly {
         receiveBudget.charge(message.overflowed);
         addWaiting(message.overflowed);
         message.overflowed = 0;
+    }
+
+    private long unread() {
+        return messages.isEmpty() ? 0 : handedOver - receipts;
     }
 
     private boolean isStarved() {

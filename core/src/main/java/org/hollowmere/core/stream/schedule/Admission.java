@@ -69,7 +69,7 @@ public final class Admission {
         private final Runnable offerRoom;
         private final Runnable refuse;
         private Lane lane = Lane.CONVERSATIONS;
-        private Backlog.Part part = new Backlog.Part(0, 0, 0);
+        private Backlog.Part part = Backlog.Part.NONE;
         private int unsent;
         private boolean started;
         private boolean hadTurn;
@@ -144,16 +144,10 @@ public final class Admission {
 
         /** The stream now has so much to send, and goes on with a message of that size. */
         public void update(int messageBytes, int unsentBytes, Backlog.Part next) {
-            if (next.inTransit() == part.inTransit()) {
-                count(messageBytes, unsentBytes, next);
-                return;
-            }
-            long before = costTo(peer);
-            count(messageBytes, unsentBytes, next);
-            allowances.onChange(peer, before, costTo(peer), true);
+            update(messageBytes, unsentBytes, next, part.cost() - next.cost());
         }
 
-        private void count(int messageBytes, int unsentBytes, Backlog.Part next) {
+        private void update(int messageBytes, int unsentBytes, Backlog.Part next, int arrived) {
             if (conversations.inTransit() == 0) arrivedAt = timers.now();
             boolean moved = next.inTransit() != part.inTransit();
             backlog(lane).remove(peer, part);
@@ -162,13 +156,18 @@ public final class Admission {
             if (unsent > 0) lane = laneFor(messageBytes);
             part = next;
             backlog(lane).add(peer, part);
+            if (moved) allowances.onChange(peer, costTo(peer), arrived);
             if (moved && mayGoOn && lane == Lane.CONVERSATIONS) talking.put(peer, this);
         }
 
+        /** One of the peer's several routers has answered, and the stream goes on under another account. */
+        public void closeAnswered() {
+            update(0, 0, Backlog.Part.NONE, Math.min(part.cost(), Backlog.OPENING_COST));
+            close();
+        }
+
         public void close() {
-            long before = costTo(peer);
-            count(0, 0, new Backlog.Part(0, 0, 0));
-            allowances.onChange(peer, before, costTo(peer), false);
+            update(0, 0, Backlog.Part.NONE, 0);
             waiting.remove(this);
             if (equals(nextTransfer)) nextTransfer = null;
             onLastMessage();
@@ -281,7 +280,7 @@ public final class Admission {
         this.manyPagesAt = timers.now();
         this.starvation = new StarvationGuard(timers);
         this.breaker = new OverloadBreaker(timers, scheduler::areRoutersOverloaded);
-        this.allowances = new PeerAllowances(timers);
+        this.allowances = new PeerAllowances(timers, scheduler::firstBytesToPeer);
         this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
     }

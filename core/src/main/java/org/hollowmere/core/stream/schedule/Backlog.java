@@ -15,11 +15,21 @@ public final class Backlog {
      * @param inTransit what has yet to arrive, be it sent or not
      * @param queued what waits for our own tunnels. It is 0 while the stream waits for its peer, and so takes none of their rate
      * @param deadline when the message of its next fragment can no longer be handed over
+     * @param opening whether its peer has yet to answer
      */
-    public record Part(int inTransit, int queued, long deadline) {}
+    public record Part(int inTransit, int queued, long deadline, boolean opening) {
+        static final Part NONE = new Part(0, 0, 0, false);
+
+        /** Its weight on the path to its peer. Streams share no datagram, and a session init is sent whole, again and again. */
+        int cost() {
+            return inTransit == 0 ? 0 : inTransit + (opening ? OPENING_COST : CellFormat.MAX_DATAGRAM);
+        }
+    }
+
+    static final int OPENING_COST = 8 * CellFormat.MAX_DATAGRAM;
 
     private final Map<Address, Integer> inTransitByPeer = new HashMap<>(2);
-    private final Map<Address, Integer> streamsByPeer = new HashMap<>(2);
+    private final Map<Address, Integer> costByPeer = new HashMap<>(2);
     private final Map<Address, Integer> queuedByPeer = new HashMap<>(2);
     private final TreeMap<Long, Integer> deadlines = new TreeMap<>();
     private long inTransit;
@@ -42,9 +52,8 @@ public final class Backlog {
         return inTransitByPeer.getOrDefault(peer, 0);
     }
 
-    /** The same with a datagram more for each stream, since streams share none. */
     long costTo(Address peer) {
-        return inTransitTo(peer) + (long) CellFormat.MAX_DATAGRAM * streamsByPeer.getOrDefault(peer, 0);
+        return costByPeer.getOrDefault(peer, 0);
     }
 
     int peersInTransit() {
@@ -68,7 +77,7 @@ public final class Backlog {
         if (part.inTransit == 0) return;
         inTransit += (long) sign * part.inTransit;
         inTransitByPeer.merge(peer, sign * part.inTransit, Backlog::sumUnlessZero);
-        streamsByPeer.merge(peer, sign, Backlog::sumUnlessZero);
+        costByPeer.merge(peer, sign * part.cost(), Backlog::sumUnlessZero);
         if (part.queued == 0) return;
         queued += (long) sign * part.queued;
         queuedByPeer.merge(peer, sign * part.queued, Backlog::sumUnlessZero);

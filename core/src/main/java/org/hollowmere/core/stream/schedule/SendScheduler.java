@@ -190,6 +190,11 @@ public final class SendScheduler {
         return Math.min(Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND), mostPerSecond());
     }
 
+    int firstBytesToPeer() {
+        return env.tunnels().firstBytesToPeer();
+    }
+
+    /** What the operator's limit leaves for messages. */
     double mostPerSecond() {
         return PAYLOAD_SHARE * env.tunnels().line().limit();
     }

@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream.send;
 
 import org.hollowmere.core.stream.memory.MemoryBudget;
+import org.hollowmere.core.stream.memory.ReaderShares;
 import org.hollowmere.core.time.Timers;
 
 /**
@@ -8,18 +9,10 @@ import org.hollowmere.core.time.Timers;
  * only the wait beyond the shortest counts as a queue: a reader that acknowledges everything late is not a slow one.
  */
 public final class ReceiptWindow {
-    /** Allowed whatever is known of the reader. One that takes a message a second has time for them. */
-    public static final int FIRST_MESSAGES = 32;
-
-    private static final long TARGET_QUEUE_MILLIS = 25_000;
-
     /** A shorter queue may be jitter, and shows only that the reader is at least so fast. */
     private static final long LEAST_QUEUE_MILLIS = 4_000;
 
-    /** A reader that acknowledges nothing for so long may be waiting for more messages. */
-    private static final long PATIENCE_MILLIS = 3_000;
-
-    private int limit = FIRST_MESSAGES;
+    private int limit = ReaderShares.FIRST_MESSAGES;
     private long shortestWaitMillis = Long.MAX_VALUE;
     private long patienceEndsAt = Timers.NEVER;
     private boolean mayAwaitMore;
@@ -37,16 +30,25 @@ public final class ReceiptWindow {
     void onReceipt(int position, long waitMillis) {
         shortestWaitMillis = Math.min(shortestWaitMillis, waitMillis);
         long queueMillis = waitMillis - shortestWaitMillis;
-        long inTime = position * TARGET_QUEUE_MILLIS / Math.max(queueMillis, LEAST_QUEUE_MILLIS);
-        int least = queueMillis < LEAST_QUEUE_MILLIS ? limit : FIRST_MESSAGES;
+        long inTime = position * ReaderShares.TARGET_QUEUE_MILLIS / Math.max(queueMillis, LEAST_QUEUE_MILLIS);
+        int least = queueMillis < LEAST_QUEUE_MILLIS ? limit : ReaderShares.FIRST_MESSAGES;
         limit = Math.clamp(inTime, least, MemoryBudget.STREAM_MESSAGES);
+        patienceEndsAt = Timers.NEVER;
+        mayAwaitMore = false;
+    }
+
+    /** If the peer states a window, its reader is busy with several streams. All of a receipt's wait is then a queue. */
+    void onStated(int window) {
+        if (window == ReaderShares.NONE) return;
+        limit = Math.min(limit, window);
+        shortestWaitMillis = 0;
         patienceEndsAt = Timers.NEVER;
         mayAwaitMore = false;
     }
 
     /** The peer's router has the oldest message, and no receipt for it. Silence would not do: that may be the network's. */
     void onReceiptWithheld(long now) {
-        patienceEndsAt = Math.min(patienceEndsAt, now + PATIENCE_MILLIS);
+        patienceEndsAt = Math.min(patienceEndsAt, now + ReaderShares.PATIENCE_MILLIS);
         mayAwaitMore = now >= patienceEndsAt;
         // It may be late from now on, though its first receipts were not.
         if (mayAwaitMore) shortestWaitMillis = Long.MAX_VALUE;

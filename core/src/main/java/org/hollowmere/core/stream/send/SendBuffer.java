@@ -361,9 +361,10 @@ public final class SendBuffer {
     }
 
     /** Follows an ACK's receipts and arrivals. */
-    void afterAck() {
+    void afterAck(int statedWindow) {
         Entry oldest = waiting.peek();
         if (oldest != null && oldest.arrivedBytes == oldest.size) window.onReceiptWithheld(env.now());
+        window.onStated(statedWindow);
     }
 
     /** Fails everything. Messages from {@code neverHandedOver} on, and those not all sent, certainly did not arrive. */

@@ -316,7 +316,7 @@ public final class StreamSender implements Sender {
             sendBuffer.onLoanOffered(ack.loan());
             if (replyLeases.onAck(ack)) probeTimer.onLeasesConfirmed();
             if (lossDetector.onAck(ack, cloves.ask() == Ask.AGAIN)) probeTimer.onAnswered();
-            sendBuffer.afterAck();
+            sendBuffer.afterAck(ack.window());
         }
         if (!cloves.leases().isEmpty() && counter > replyLeasesCounter) {
             replyLeasesCounter = counter;

@@ -13,16 +13,20 @@ import org.hollowmere.core.wire.WireWriter;
  * @param receipts how many messages the application has acknowledged
  * @param full whether a fragment was refused for lack of memory
  * @param loan by how many MiB the sender may exceed a stream's own window
+ * @param window how many messages may be without a receipt, as a power of two; or 0. It takes the place of a loan
  * @param bitmap a multiple of four bytes; bit i stands for the counter {@code top - 1 - i}
  */
 public record Ack(
-        int top, int latest, int delayMillis, long receipts, Receipt kind, boolean full, int loan, byte[] bitmap) {
+        int top, int latest, int delayMillis, long receipts, Receipt kind, boolean full, int loan, int window, byte[] bitmap) {
     public static final int WORD = 4;
     static final int SHORTEST = 15 + WORD;
     public static final int MAX_DELAY = 0xffff;
 
+    /** From this value on, the field for a loan has the exponent of a window. */
+    private static final int WINDOW = 16;
+
     public Ack(int top, int latest, int delayMillis, long receipts, boolean full, byte[] bitmap) {
-        this(top, latest, delayMillis, receipts, Receipt.ACKNOWLEDGED, full, 0, bitmap);
+        this(top, latest, delayMillis, receipts, Receipt.ACKNOWLEDGED, full, 0, 0, bitmap);
     }
 
     static Ack read(WireReader in) throws Malformed {
@@ -33,6 +37,7 @@ public record Ack(
         long receipts = in.u32();
         int flags = in.u8();
         int rest = Receipt.beside(flags, 1 << 6);
+        int offer = rest >> 1;
         return new Ack(
                 (int) top,
                 latest,
@@ -40,12 +45,15 @@ public record Ack(
                 receipts,
                 Receipt.in(flags),
                 (rest & 1) == 1,
-                rest >> 1,
+                offer < WINDOW ? offer : 0,
+                offer < WINDOW ? 0 : 1 << (offer - WINDOW),
                 in.bytes(WORD * in.u8()));
     }
 
     void write(WireWriter out) {
-        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).u8(kind.with(loan << 1 | (full ? 1 : 0)));
+        assert loan < WINDOW && (window == 0 || loan == 0);
+        int offer = window == 0 ? loan : WINDOW + Integer.numberOfTrailingZeros(window);
+        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).u8(kind.with(offer << 1 | (full ? 1 : 0)));
         out.u8(bitmap.length / WORD).bytes(bitmap);
     }
 

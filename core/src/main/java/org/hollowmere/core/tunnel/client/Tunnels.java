@@ -49,6 +49,11 @@ public interface Tunnels {
         return new Line(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
     }
 
+    /** What may be on its way to a peer whose path has not been measured. A line of 128 kbit/s needs half of a message's time for it. */
+    default int firstBytesToPeer() {
+        return 256 << 10;
+    }
+
     /** Whether the router's own line has a standing queue. */
     default boolean isUplinkBacklogged() {
         return false;

@@ -32,7 +32,7 @@ class WindowTunerTest {
         for (int seq = 0; seq < 10; seq++) {
             for (int index = 0; index < 1000; index++)
                 buffer.add(new Fragment(seq, size, index, new byte[Fragment.length(size, index)]), 0);
-            buffer.onHandedOver();
+            buffer.onHandedOver(0);
             buffer.acknowledge(seq, 0);
         }
         int alone = buffer.offerLoan(0);
