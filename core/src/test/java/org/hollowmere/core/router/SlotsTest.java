@@ -111,6 +111,11 @@ final class SlotsTest {
         serve(0, 1);
         var streams = new ArrayList<Stream>();
         while (streams.size() < 240) streams.addAll(confirm(20));
+        // Only a slot that is known to be fast is sent enough to fill the memory.
+        for (int round = 0; round < 2; round++) {
+            for (Stream stream : streams) sender.sendWhenThereIsRoom(stream, next(60_000).data());
+            network.runUntil(() -> sender.deliveredAt.size() == sent);
+        }
         cutOff(0);
         for (int round = 0; round < 2; round++) {
             for (Stream stream : streams) {
@@ -423,7 +428,7 @@ final class SlotsTest {
         var streams = new ArrayList<Stream>();
         while (streams.size() < count) {
             streams.add(sender.destination().connect(keys.address(network.crypto)));
-            streams.getLast().send(next());
+            sender.sendWhenThereIsRoom(streams.getLast(), next().data());
         }
         network.runUntil(() -> sender.deliveredAt.size() >= awaited);
         assertThat(network.now() - start).isLessThan(CONFIRMED_WITHIN_MILLIS);

@@ -39,6 +39,7 @@ final class FakeTunnels implements Tunnels {
     final List<In> ins = new ArrayList<>();
     final List<RouterId> takenForGuards = new ArrayList<>();
     long uplinkContentionMillis;
+    long timesListed;
 
     private final FakeNetwork world;
     private final FakeDestination destination;
@@ -236,6 +237,7 @@ final class FakeTunnels implements Tunnels {
 
     @Override
     public List<Tunnel.Outbound> outbound() {
+        timesListed++;
         return List.copyOf(outs);
     }
 

@@ -164,6 +164,21 @@ class SpliceTest {
     }
 
     @Test
+    void aSiteWhoseLineIsFullResetsItsReaderWithinTwoMinutesOfTheVisitorsDeath() throws IOException {
+        bench.connect(port).write("question\n");
+        TcpApp service = server.accept();
+        assertThat(service.readLine()).isEqualTo("question");
+        reactor.runFor(10 * ONE_WAY_MILLIS);
+        bench.network.admitsLength = _ -> false;
+
+        long killedAt = reactor.now();
+        bench.network.online().stream().filter(address -> !address.equals(site)).forEach(bench.network::kill);
+
+        assertThat(service.ending()).isEqualTo(RESET);
+        assertThat(reactor.now() - killedAt).isLessThan(120_000);
+    }
+
+    @Test
     void aReaderThatStallsForMinutesBlocksTheWriterAndLosesNothing() throws IOException {
         byte[] file = Bytes.random(new SplittableRandom(Seeds.of(2)), 40 << 20);
         TcpApp client = bench.connect(port);

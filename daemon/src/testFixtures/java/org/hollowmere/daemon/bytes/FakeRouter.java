@@ -28,6 +28,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.node.Opener;
 import org.hollowmere.node.Reactor;
@@ -253,6 +254,11 @@ public final class FakeRouter implements Opener {
         public void ack(long seq) {
             End sender = other;
             if (!dead && sender != null) deliverLater(() -> sender.confirm(seq));
+        }
+
+        @Override
+        public void checkPeer() {
+            if (other == null || other.dead) reactor.after(OutcomeDeadline.FAIL_AFTER_MILLIS, () -> abort(Reason.TIMEOUT));
         }
 
         @Override

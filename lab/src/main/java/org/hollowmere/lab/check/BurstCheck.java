@@ -3,9 +3,7 @@ package org.hollowmere.lab.check;
 import static org.hollowmere.lab.check.Findings.at;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import java.util.TreeMap;
-import org.hollowmere.lab.scenario.Conversation;
+import java.util.List;
 
 /**
  * Promise 5, for the bursts of a scenario that has no other events: a router may refuse what it cannot carry, but all that it
@@ -13,40 +11,43 @@ import org.hollowmere.lab.scenario.Conversation;
  */
 final class BurstCheck {
     private static final class Tally {
-        long at;
+        final long at;
+        final int size;
         int offered;
         int accepted;
         int delivered;
+
+        Tally(JsonNode burst) {
+            at = Math.round(1000 * burst.path("at_s").asDouble());
+            size = burst.path("size").asInt();
+        }
+
+        synchronized void addIfOurs(Fate fate) {
+            if (fate.scheduledAt != at || fate.size != size) return;
+            offered++;
+            if (fate.wasAccepted()) accepted++;
+            if (fate.deliveredAt != Timeline.NEVER) delivered++;
+        }
     }
 
-    private final boolean applies;
-    private final Map<Integer, Tally> tallies = new TreeMap<>();
+    private final List<Tally> tallies;
 
     BurstCheck(JsonNode scenario) {
-        applies = scenario.path("churn_per_hour").asDouble() == 0
-                && scenario.path("events")
-                        .valueStream()
-                        .allMatch(event -> event.path("kind").asText().equals("burst"));
+        List<JsonNode> events = scenario.path("events").valueStream().toList();
+        boolean hasNoFault = scenario.path("churn_per_hour").asDouble() == 0
+                && events.stream().allMatch(event -> event.path("kind").asText().equals("burst"));
+        tallies = hasNoFault ? events.stream().map(Tally::new).toList() : List.of();
     }
 
     /** Threads may share it. */
     void count(Transcript conversation) {
-        int burst = Conversation.burstOf(conversation.number());
-        if (!applies || burst == Conversation.NO_BURST || conversation.isToDeadAddress()) return;
-        synchronized (tallies) {
-            Tally tally = tallies.computeIfAbsent(burst, _ -> new Tally());
-            for (Fate fate : conversation.messages()) {
-                tally.at = fate.scheduledAt;
-                tally.offered++;
-                if (fate.wasAccepted()) tally.accepted++;
-                if (fate.deliveredAt != Timeline.NEVER) tally.delivered++;
-            }
-        }
+        if (conversation.isToDeadAddress()) return;
+        for (Tally tally : tallies) conversation.messages().forEach(tally::addIfOurs);
     }
 
     void judge(Findings findings) {
-        for (Tally tally : tallies.values()) {
-            if (tally.delivered == tally.accepted && tally.accepted > 0) continue;
+        for (Tally tally : tallies) {
+            if (tally.offered == 0 || (tally.delivered == tally.accepted && tally.accepted > 0)) continue;
             String story = "Of %d messages to live addresses in the burst at %s, %d were accepted and %d arrived, with no fault."
                     .formatted(tally.offered, at(tally.at), tally.accepted, tally.delivered);
             findings.violate(Promise.ADMISSION, tally.at, story);
