@@ -2,6 +2,7 @@ package org.hollowmere.lab.check;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.History;
@@ -43,9 +44,14 @@ public final class Checker {
      * from several threads.
      */
     public Verdict judge(Consumer<Transcript> onlooker) throws IOException {
+        return judge(onlooker, (_, _) -> false);
+    }
+
+    /** The same, for a caller that knows from the plan when no design could have reached a router. That is a fault. */
+    public Verdict judge(Consumer<Transcript> onlooker, BiPredicate<Integer, Long> isIsolated) throws IOException {
         var findings = new Findings();
         var delivery = new DeliveryCheck(timeline, findings);
-        var collapse = new CollapseCheck(network, timeline, history.run().scenario());
+        var collapse = new CollapseCheck(network, timeline, history.run().scenario(), isIsolated);
         var bursts = new BurstCheck(history.run().scenario());
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.lab.history.Events;
@@ -51,6 +52,7 @@ final class CollapseCheck {
     }
 
     private final Timeline timeline;
+    private final BiPredicate<Integer, Long> isIsolated;
     private final Table ready;
     private final Table routers;
     private final int[] founders;
@@ -58,7 +60,8 @@ final class CollapseCheck {
     private final Map<Period, Tally> tallies = new ConcurrentHashMap<>();
 
     /** Every event of the scenario but a surge or a burst is a fault. One that has no length lasts, unless it is a kill. */
-    CollapseCheck(Events network, Timeline timeline, JsonNode scenario) {
+    CollapseCheck(Events network, Timeline timeline, JsonNode scenario, BiPredicate<Integer, Long> isIsolated) {
+        this.isIsolated = isIsolated;
         this.ready = network.of(Kind.READY);
         this.routers = network.of(Kind.ROUTER);
         this.timeline = timeline;
@@ -85,6 +88,7 @@ final class CollapseCheck {
         for (Fate fate : conversation.messages()) {
             if (!fate.wasAccepted() || fate.acceptedAt < readyAt) continue;
             if (timeline.excuses(sender, fate.scheduledAt) || timeline.excuses(receiver, fate.scheduledAt)) continue;
+            if (isIsolated.test(receiver, fate.acceptedAt)) continue;
             var period = new Period(conversation.target(), fate.acceptedAt - Math.floorMod(fate.acceptedAt, PERIOD_MS));
             if (isNearFault(period)) continue;
             if (!hasRelays(sender, fate.acceptedAt) && !hasRelays(sender, fate.acceptedAt + PERIOD_MS)) continue;

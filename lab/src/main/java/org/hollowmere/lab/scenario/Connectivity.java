@@ -33,7 +33,7 @@ public final class Connectivity {
     private static final int NO_GROUP = -1;
 
     /** @param relays the routers that are outside NAT and forward cells */
-    private record Moment(int[] groups, BitSet relays) {
+    private record Moment(int[] groups, BitSet relays, BitSet isolated) {
         boolean connects(int one, int other) {
             if (groups[one] == NO_GROUP || groups[one] != groups[other]) return false;
             return Math.min(relaysFor(one), relaysFor(other)) >= HOPS;
@@ -117,6 +117,10 @@ public final class Connectivity {
         return since;
     }
 
+    public boolean isIsolated(int router, long at) {
+        return moments.floorEntry(at).getValue().isolated.get(router);
+    }
+
     /** How many routers of this one's group, itself included, are outside NAT and forward cells. */
     public long relaysAround(int router, long at) {
         Moment moment = moments.floorEntry(at).getValue();
@@ -153,9 +157,11 @@ public final class Connectivity {
                 .map(router -> states.get(router).isAwake() ? router : NO_GROUP)
                 .toArray();
         var relays = new BitSet();
+        var isolated = new BitSet();
         for (State state : states) {
             state.isolated &=
                     state.planned.bootstrap().stream().noneMatch(entry -> reaches(state, states.get(entry.router())));
+            isolated.set(state.planned.index(), state.isolated);
             state.knownKeys.set(numberOf(state.identity));
             relays.set(state.planned.index(), !state.planned.line().hasNat() && !state.dropsCells);
         }
@@ -170,7 +176,7 @@ public final class Connectivity {
                 }
             }
         }
-        return new Moment(groups, relays);
+        return new Moment(groups, relays, isolated);
     }
 
     private boolean mayDial(State from, State to) {

@@ -122,7 +122,8 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
 
     private static Result judge(Plan plan, List<Fault> faults, Checker checker) throws IOException {
         Scenario scenario = plan.scenario();
-        Checker.Verdict verdict = checker.judge(_ -> {});
+        Connectivity withNat = Connectivity.withNatTimeouts(scenario, plan.routers(), faults);
+        Checker.Verdict verdict = checker.judge(_ -> {}, (router, t) -> withNat.isIsolated(router, plan.trafficStart() + t));
         Findings findings = verdict.findings();
         // Full relays must refuse some destinations their tunnels, but that does not explain why most have none.
         boolean refused = RandomScenario.hasFullRelays(scenario)
@@ -136,7 +137,7 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
                         plan, faults, new Connectivity(scenario.seed(), plan.routers(), faults), checker.network())
                 .time(verdict.restarts());
         List<RestartTiming.Timed> judged = new RestartTiming(
-                        plan, faults, Connectivity.withNatTimeouts(scenario, plan.routers(), faults), checker.network())
+                        plan, faults, withNat, checker.network())
                 .time(verdict.restarts());
         List<RestartTiming.Timed> behindNat =
                 ideal.stream().filter(restart -> !judged.contains(restart)).toList();
