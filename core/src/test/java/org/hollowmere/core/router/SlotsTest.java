@@ -113,7 +113,8 @@ final class SlotsTest {
         while (streams.size() < 240) streams.addAll(confirm(20));
         // Only a slot that is known to be fast is sent enough to fill the memory.
         for (int round = 0; round < 2; round++) {
-            for (Stream stream : streams) sender.sendWhenThereIsRoom(stream, next(60_000).data());
+            for (Stream stream : streams)
+                sender.sendWhenThereIsRoom(stream, next(60_000).data());
             network.runUntil(() -> sender.deliveredAt.size() == sent);
         }
         cutOff(0);

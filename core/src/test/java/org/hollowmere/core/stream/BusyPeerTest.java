@@ -34,6 +34,7 @@ class BusyPeerTest {
 
     @Test
     void soAreThoseThatTheOnlySlotOnlineBars() {
+        world.admitsSurges = true;
         bob.slot = Slot.of(3);
         bob.publishShare(PreKey.FULL_SHARE / 4);
         List<Letter> letters = firstContacts(40);

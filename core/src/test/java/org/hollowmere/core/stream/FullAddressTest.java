@@ -49,6 +49,7 @@ class FullAddressTest {
     }
 
     private List<Letter> open(FakeDestination bob, int streams) {
+        world.admitsSurges = true;
         var letters = new ArrayList<Letter>();
         for (int i = 0; i < streams; i++, world.run(10)) {
             StreamApp app = peers.get(i % peers.size()).app();

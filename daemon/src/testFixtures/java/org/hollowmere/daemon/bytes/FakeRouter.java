@@ -258,7 +258,8 @@ public final class FakeRouter implements Opener {
 
         @Override
         public void checkPeer() {
-            if (other == null || other.dead) reactor.after(OutcomeDeadline.FAIL_AFTER_MILLIS, () -> abort(Reason.TIMEOUT));
+            if (other == null || other.dead)
+                reactor.after(OutcomeDeadline.FAIL_AFTER_MILLIS, () -> abort(Reason.TIMEOUT));
         }
 
         @Override

@@ -48,8 +48,9 @@ final class BurstCheck {
     void judge(Findings findings) {
         for (Tally tally : tallies) {
             if (tally.offered == 0 || (tally.delivered == tally.accepted && tally.accepted > 0)) continue;
-            String story = "Of %d messages to live addresses in the burst at %s, %d were accepted and %d arrived, with no fault."
-                    .formatted(tally.offered, at(tally.at), tally.accepted, tally.delivered);
+            String story =
+                    "Of %d messages to live addresses in the burst at %s, %d were accepted and %d arrived, with no fault."
+                            .formatted(tally.offered, at(tally.at), tally.accepted, tally.delivered);
             findings.violate(Promise.ADMISSION, tally.at, story);
         }
     }

@@ -55,7 +55,9 @@ public final class Checker {
         var bursts = new BurstCheck(history.run().scenario());
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
-            Transcript.each(part, onlooker.andThen(delivery::check).andThen(collapse::count).andThen(bursts::count));
+            Transcript.each(
+                    part,
+                    onlooker.andThen(delivery::check).andThen(collapse::count).andThen(bursts::count));
             return part.of(Kind.CONVERSATION).size();
         });
         LinkageCheck.check(network, timeline, tunnels, findings);

@@ -36,7 +36,8 @@ final class Bursts {
     }
 
     /** Live and dead addresses are mixed at random, as on a mailing list. */
-    private void add(int number, Burst burst, long at, List<Integer> senders, List<Integer> peers, RandomGenerator random) {
+    private void add(
+            int number, Burst burst, long at, List<Integer> senders, List<Integer> peers, RandomGenerator random) {
         List<Integer> targets = new ArrayList<>(Collections.nCopies(burst.dead(), Conversation.NOBODY));
         for (int stream = 0; stream < burst.streams(); stream++) targets.add(peers.get(stream % peers.size()));
         Collections.shuffle(targets, random);

@@ -104,7 +104,8 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
     /** @param redrawn which of the seed's redrawn plans, from 1; or 0 for the plan that it kept */
     String replay(long seed, int redrawn) {
         return "./hollowmere sim --explore --seed " + seed + (redrawn == 0 ? "" : " --redrawn " + redrawn)
-                + (unlisted ? " --unlisted" : "") + (slots ? " --slots" : "") + (loads ? " --loads" : "") + (standInCrypto ? "" : " --crypto real")
+                + (unlisted ? " --unlisted" : "") + (slots ? " --slots" : "") + (loads ? " --loads" : "")
+                + (standInCrypto ? "" : " --crypto real")
                 + " --out out/explore-"
                 + seed;
     }
@@ -123,7 +124,8 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
     private static Result judge(Plan plan, List<Fault> faults, Checker checker) throws IOException {
         Scenario scenario = plan.scenario();
         Connectivity withNat = Connectivity.withNatTimeouts(scenario, plan.routers(), faults);
-        Checker.Verdict verdict = checker.judge(_ -> {}, (router, t) -> withNat.isIsolated(router, plan.trafficStart() + t));
+        Checker.Verdict verdict =
+                checker.judge(_ -> {}, (router, t) -> withNat.isIsolated(router, plan.trafficStart() + t));
         Findings findings = verdict.findings();
         // Full relays must refuse some destinations their tunnels, but that does not explain why most have none.
         boolean refused = RandomScenario.hasFullRelays(scenario)
@@ -136,9 +138,8 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
         List<RestartTiming.Timed> ideal = new RestartTiming(
                         plan, faults, new Connectivity(scenario.seed(), plan.routers(), faults), checker.network())
                 .time(verdict.restarts());
-        List<RestartTiming.Timed> judged = new RestartTiming(
-                        plan, faults, withNat, checker.network())
-                .time(verdict.restarts());
+        List<RestartTiming.Timed> judged =
+                new RestartTiming(plan, faults, withNat, checker.network()).time(verdict.restarts());
         List<RestartTiming.Timed> behindNat =
                 ideal.stream().filter(restart -> !judged.contains(restart)).toList();
         return new Result(problems, judged, verdict.restarts().size() - ideal.size(), behindNat);

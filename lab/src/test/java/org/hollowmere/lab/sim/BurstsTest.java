@@ -15,9 +15,9 @@ import org.hollowmere.lab.history.Run;
 import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.lab.scenario.Conversation;
 import org.hollowmere.lab.scenario.Scenarios;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application offers more than can be carried at once. There is no fault, so what is accepted must arrive. */
 @Tag("slow")
@@ -104,7 +104,8 @@ class BurstsTest {
         List<Fate> toDead = Collections.synchronizedList(new ArrayList<>());
         try (var scratch = new Scratch()) {
             Path out = scratch.resolve("run");
-            Run run = Simulation.run(Scenarios.plan("bursts/uploads", settings), Settings.of(1, true), out, "", (_, _) -> {});
+            Run run = Simulation.run(
+                    Scenarios.plan("bursts/uploads", settings), Settings.of(1, true), out, "", (_, _) -> {});
             Checker.Verdict verdict = new Checker(History.seal(out, run)).judge(conversation -> {
                 if (Conversation.burstOf(conversation.number()) == Conversation.NO_BURST) return;
                 (conversation.isToDeadAddress() ? toDead : toLive).addAll(conversation.messages());

@@ -113,7 +113,13 @@ final class Lookup {
     private long heldMillis;
     private long heldSince = Timers.NEVER;
 
-    Lookup(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, LookupQueue queue, BlindedKey key, Listener listener) {
+    Lookup(
+            Environment env,
+            FloodfillTable table,
+            TunnelRpcClient tunnelRpc,
+            LookupQueue queue,
+            BlindedKey key,
+            Listener listener) {
         this.queue = queue;
         this.ticket = queue.ticket(this::onTurn);
         this.env = env;

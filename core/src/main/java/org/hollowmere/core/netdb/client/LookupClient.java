@@ -1,7 +1,6 @@
 package org.hollowmere.core.netdb.client;
 
 import java.util.ArrayList;
-import org.hollowmere.core.time.RestartTimers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;

@@ -225,7 +225,8 @@ public final class Admission {
             if (!fits(unsent, toPeer, AHEAD_MILLIS)
                     || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
             long placeKeptUntil = timers.now() + AHEAD_MILLIS / 2;
-            if (!allowances.admitsInTurn(peer, costTo(peer), messageBytes, this, placeKeptUntil)) return Bottleneck.PEER;
+            if (!allowances.admitsInTurn(peer, costTo(peer), messageBytes, this, placeKeptUntil))
+                return Bottleneck.PEER;
             double rate = Math.min(scheduler.bytesPerSecond(Lane.TRANSFERS), scheduler.mostPerSecond());
             boolean isOthersTurn = timers.now() < nextTransferUntil && !equals(nextTransfer);
             if (isOthersTurn || !fits(unsent, rate, AHEAD_MILLIS)) return scheduler.ownBottleneck();

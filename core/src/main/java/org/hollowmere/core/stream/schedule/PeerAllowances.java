@@ -63,7 +63,9 @@ final class PeerAllowances {
     boolean admits(Address address, long ahead, int messageBytes) {
         if (ahead < BACKLOG_BYTES || ahead + messageBytes <= firstBytes.getAsInt()) return true;
         Peer peer = peers.get(address);
-        return peer != null && ahead < peer.rate.within(QUEUE_MILLIS, timers.now()) && ahead + messageBytes < peer.rate.within(FINISH_MILLIS, timers.now());
+        return peer != null
+                && ahead < peer.rate.within(QUEUE_MILLIS, timers.now())
+                && ahead + messageBytes < peer.rate.within(FINISH_MILLIS, timers.now());
     }
 
     /** The same in order of waiting. A stream keeps its place if it asks again before {@code placeKeptUntil}. */

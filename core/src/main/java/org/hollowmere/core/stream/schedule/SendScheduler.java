@@ -187,7 +187,8 @@ public final class SendScheduler {
     double knownPerSecond(Lane lane) {
         double measured = measuredPerSecond(lane);
         if (Double.isFinite(measured)) return Math.min(measured, mostPerSecond());
-        return Math.min(Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND), mostPerSecond());
+        return Math.min(
+                Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND), mostPerSecond());
     }
 
     int firstBytesToPeer() {

@@ -17,7 +17,15 @@ import org.hollowmere.core.wire.WireWriter;
  * @param bitmap a multiple of four bytes; bit i stands for the counter {@code top - 1 - i}
  */
 public record Ack(
-        int top, int latest, int delayMillis, long receipts, Receipt kind, boolean full, int loan, int window, byte[] bitmap) {
+        int top,
+        int latest,
+        int delayMillis,
+        long receipts,
+        Receipt kind,
+        boolean full,
+        int loan,
+        int window,
+        byte[] bitmap) {
     public static final int WORD = 4;
     static final int SHORTEST = 15 + WORD;
     public static final int MAX_DELAY = 0xffff;
