@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,9 @@ class DeadPeerTest {
 
     private void open(int count) {
         world.admitsSurges = true;
+        world.plan = MemoryPlan.SHIPPED;
+        alice.restart();
+        bob.restart();
         for (int i = 0; i < count; i++) {
             streams.add(alice.app().connect(bob.address));
             alice.app().sendWhenThereIsRoom(streams.getLast(), 100);
