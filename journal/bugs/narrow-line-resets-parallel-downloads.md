@@ -2,11 +2,21 @@
 
     Findings: new
     Status: open
-    Test: none
+    Test: BurstsTest.andManyNewStreamsToTheNarrowest (expected to fail)
     Found by: a model testing the core, at f14d457b
 
 A SOCKS visitor with a steady downlink of 128 kbit/s fetched six files of 150 kB at once, among twelve real relays 40 ms apart. Seven of 12 were reset. No byte was wrong.
 
 [A limit for each peer](slow-visitor-is-reset.md) does not cure it: at 21615c99, 11 of 18 were reset, and none of 102 at 500 kbit/s.
 
-It has not been traced, or shown in virtual time, so it has no test. The first 256 KiB take such a line over 20 s, which leaves little of a message's 45 s for resends. To try: a smaller first allowance for each peer.
+**Traced,** in virtual time, with `sim --explore --loads` (seeds 17 and 51). The receiver's downlink is the bottleneck, and nobody tells the sender so before its first windows are out.
+
+1. A lease's window starts at 128 datagrams, and a wide lease's at 2 MiB. A receiver asks for wide tunnels for any transfer, since it does not know its own downlink. On 256 kbit/s, a sender put out 1 MB in 6 s for a message of 480 kB.
+2. Its inbound tunnels then report queues of 6 s, so the receiver closes them (`TunnelPool.onLongQueue`), and all that they held is lost. The next ones fare no better, since the queue is for its own line.
+3. The sender resends to the new leases with fresh windows. Meanwhile the line stands idle for seconds. A message that needs 20 s took over 45.
+
+[Admission](../decisions/one-admission.md) now keeps the backlog to such a peer small, which cured most seeds. What is left is a lone long message, or some twenty new streams, to a downlink of 1 Mbit/s or less.
+
+**Tried:** keeping an inbound tunnel whose long queue is at its guard, or which is busy. Of five failing seeds two passed, and one of two that had passed failed. It was not kept.
+
+**To try.** The receiver knows the rate at which cells come while its tunnels have a queue. It should not ask for wide tunnels below their rate, and a new lease's window should start like the last one's, as a tunnel's does.

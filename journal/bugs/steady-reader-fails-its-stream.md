@@ -19,7 +19,7 @@
 - SAM's datagrams are dropped when there is no room, so the small start would have cut their bursts. They and byte streams keep the whole window.
 
 **What no sender can know.** A reader that acknowledges nothing for about 5 s looks the same as one that waits for a batch of 4,096, and so is sent that many. If it is slow as well, they fail as before.
-So does what is already accepted when a reader slows down to half, and a first burst of 32 to one that needs over 1.5 s for each. [Streams that share a slow reader](two-senders-fail-a-steady-reader.md) are open.
+So does what is already accepted when a reader slows down to half, and a first burst of 32 to one that needs over 1.5 s for each. [Streams that share a slow reader](two-senders-fail-a-steady-reader.md) have a cure of their own.
 
 **Cost.** A new stream's burst takes one more round trip beyond 32 messages, two beyond 232, and three beyond 1,482. A reader that acknowledges late or in batches delays its sender by 4 to 6 s, usually once. One whose lateness grew steadily to 40 s delayed it by 38 s.
 A `send` waits 55 s for room. So a burst that is written without awaiting replies is refused beyond 80 s of its reader's time, where a reader of 100 a second had 96.

@@ -1,8 +1,8 @@
-# Several streams to one slow reader can still have accepted messages fail
+# Several streams to one slow reader had accepted messages fail
 
     Findings: new
-    Status: open
-    Test: SteadyReaderTest.soIsASecondStreamToTheSameReader (expected to fail)
+    Status: fixed
+    Test: SteadyReaderTest.soIsASecondStreamToTheSameReader, BurstsTest.eightSendersShareOneSlowReader
     Found by: a model trying to break the cure for steady readers, at f52090fb
 
 **How it showed.** On real processes, an application took 50 messages a second from two streams, in their order of arrival. Of 5,000, about 1,400 failed with `timeout`. One stream alone [now fails none](steady-reader-fails-its-stream.md).
@@ -13,7 +13,7 @@
 
 | queue aimed at; patience, s | two streams | readers that acknowledge late or in batches |
 | --- | --- | --- |
-| 25; 3 (today) | about two thirds fail | delay their sender by 4 to 6 s |
+| 25; 3 | about two thirds fail | delay their sender by 4 to 6 s |
 | 10; 3 | the same | not run |
 | 10; 12 | none fails | by 12 to 17 s |
 
@@ -31,4 +31,7 @@ The sender then kept its window, and counted the whole of each wait as a queue.
 
 It was taken back. The first stream keeps the queue at 25 s, so a later one stays at 32 messages in that time. By reasoning, its burst of over a hundred would be refused, where today one of several hundred arrives.
 
-**To try.** That signal, with windows that converge to equal shares: each stream would add a fixed number of messages in every round, as in FAST TCP, and aim at a shorter queue.
+**Fix.** The receiver states each stream's window, so the shares are equal by construction ([the decision](../decisions/one-admission.md#a-slow-reader)). Simulated, with a reader of 12.5 messages a second and 3,000 offered at once on 2 or 8 streams:
+about 2,250 timed out before, and none does now. About 930 arrive, and the rest are refused with `no_capacity` after 55 s.
+
+**Limit.** Each stream starts with 32 messages, whatever is stated. So streams that begin together must not bring their reader over 45 s of work with those.
