@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: BurstsTest.andManyNewStreamsToTheNarrowest (expected to fail)
+    Test: BurstsTest.manyNewStreamsToANarrowDownlink (expected to fail)
     Found by: a model testing the core, at f14d457b
 
 A SOCKS visitor with a steady downlink of 128 kbit/s fetched six files of 150 kB at once, among twelve real relays 40 ms apart. Seven of 12 were reset. No byte was wrong.
@@ -15,7 +15,7 @@ A SOCKS visitor with a steady downlink of 128 kbit/s fetched six files of 150 kB
 2. Its inbound tunnels then report queues of 6 s, so the receiver closes them (`TunnelPool.onLongQueue`), and all that they held is lost. The next ones fare no better, since the queue is for its own line.
 3. The sender resends to the new leases with fresh windows. Meanwhile the line stands idle for seconds. A message that needs 20 s took over 45.
 
-[Admission](../decisions/one-admission.md) now keeps the backlog to such a peer small, which cured most seeds. What is left is a lone long message, or some twenty new streams, to a downlink of 1 Mbit/s or less.
+[Admission](../decisions/one-admission.md) now keeps the backlog to such a peer small, which cured most seeds. What is left is a lone long message, or some twenty new streams, to a downlink of 2 Mbit/s or less. Of six or twelve messages of 1 MiB to such a line, one timed out in four runs of ten; before, six of six did.
 
 **Tried:** keeping an inbound tunnel whose long queue is at its guard, or which is busy. Of five failing seeds two passed, and one of two that had passed failed. It was not kept.
 

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: BurstsTest.parallelUploadsArriveOneAfterAnother, BurstsTest.alsoToSeveralPeersOnALineThatNobodyHasStated, BurstsTest.hundredsOfShortMessagesOnNewStreams, LateTransfersTest
+    Test: BurstsTest.parallelUploadsArriveOneAfterAnother, BurstsTest.alsoToSeveralPeersOnALineThatNobodyHasStated, BurstsTest.hundredsOfShortMessagesOnNewStreams, LateTransfersTest, PeerAllowanceTest
     Found by: a model testing streams under load, at 4498513b
 
 **How it showed.** A router with `--up-kbit 1000` was given six messages of 1 MiB on six streams. All six timed out, and so did their retries. One after another, all arrived.

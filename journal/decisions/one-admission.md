@@ -19,9 +19,7 @@ Each row adds to those above. The seeds are 1 to 60, on which the changes were t
 | lookups queue, on a budget that replies refill | not run alone | of six lists with 100 to 10,000 dead addresses, four failed before and none after |
 | the line's known rate, and an allowance for each peer | 12 | no upload fails but one, on 128 kbit/s. Six of the twelve are slow readers, and five narrow downlinks |
 | late transfers go by deadline | 12 | that upload fails 2 messages, not 4 |
-| a stated window for a slow reader; an unanswered stream weighs eight datagrams | 5 | no slow reader fails. Three bursts of new streams to 128 kbit/s fail 0, 33 and 21 messages, where they failed 36, 97 and 84 |
-
-@FRESH@
+| a stated window for a slow reader; an unanswered stream weighs eight datagrams | 2 of 16 that were run again | no slow reader fails. Three bursts of new streams to 128 kbit/s fail 0, 33 and 21 messages, where they failed 36, 97 and 84 |
 
 ## Rates
 
@@ -67,7 +65,15 @@ The window shares the ACK's field for a loan, since a reader that is behind lend
 
 ## What did not change
 
-@GUARD@
+`./hollowmere sim scenarios/NAME.json --routers 150 --set warmup_s=60`, with `--duration` 150 for `everyday` and 280 for `outage`. No message failed in either.
+
+| p99 of the wait, ms | before | after |
+| --- | --- | --- |
+| `everyday`, seeds 11 and 12 | 1,176; 1,305 | the same |
+| `outage`, seeds 11 to 18 | 2,402; 3,417; 2,265; 3,090; 2,305; 2,604; 1,932; 2,847 | 2,426; 2,978; 2,492; 2,666; 2,253; 2,465; 2,027; 2,845 |
+
+Seeds 1 to 300 of `--explore` keep every promise. Seed 2's first redrawn plan used to break promise 5, and admission has no part in that. Its router 17 is [isolated behind NAT](../../docs/promises.md#the-one-case-that-no-design-passes), and so few floodfills are left
+that they will not deny an address. Messages to it therefore time out. The search now counts isolation as a fault, as it did for promise 4.
 
 ## What is left
 
