@@ -18,6 +18,7 @@ class BusyPeerTest {
 
     @Test
     void itsShareGetsThroughAndTheRestAreRefusedWithinTenSecondsHavingSentNothing() {
+        world.admitsSurges = true;
         bob.publishShare(PreKey.FULL_SHARE / 4);
         List<Letter> letters = firstContacts(200);
         world.run(10_000);
@@ -33,6 +34,7 @@ class BusyPeerTest {
 
     @Test
     void soAreThoseThatTheOnlySlotOnlineBars() {
+        world.admitsSurges = true;
         bob.slot = Slot.of(3);
         bob.publishShare(PreKey.FULL_SHARE / 4);
         List<Letter> letters = firstContacts(40);
@@ -101,6 +103,7 @@ class BusyPeerTest {
 
     @Test
     void aPeerWithManyStreamsSoonForgetsOneWhoseEndWasLostAndKeepsAnIdleOne() {
+        world.admitsSurges = true;
         world.plan = new MemoryPlan(140 << 20, false); // These streams take over three quarters of its places.
         bob.restart();
         firstContacts(1_025);

@@ -2,6 +2,7 @@ package org.hollowmere.lab.check;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.History;
@@ -43,18 +44,27 @@ public final class Checker {
      * from several threads.
      */
     public Verdict judge(Consumer<Transcript> onlooker) throws IOException {
+        return judge(onlooker, (_, _) -> false);
+    }
+
+    /** The same, for a caller that knows from the plan when no design could have reached a router. That is a fault. */
+    public Verdict judge(Consumer<Transcript> onlooker, BiPredicate<Integer, Long> isIsolated) throws IOException {
         var findings = new Findings();
         var delivery = new DeliveryCheck(timeline, findings);
-        var collapse = new CollapseCheck(network, timeline, history.run().scenario());
+        var collapse = new CollapseCheck(network, timeline, history.run().scenario(), isIsolated);
+        var bursts = new BurstCheck(history.run().scenario());
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
-            Transcript.each(part, onlooker.andThen(delivery::check).andThen(collapse::count));
+            Transcript.each(
+                    part,
+                    onlooker.andThen(delivery::check).andThen(collapse::count).andThen(bursts::count));
             return part.of(Kind.CONVERSATION).size();
         });
         LinkageCheck.check(network, timeline, tunnels, findings);
         FreshnessCheck.check(network, findings);
         AdmissionCheck.check(network, timeline, findings);
         collapse.judge(findings);
+        bursts.judge(findings);
         FormationCheck.check(network, timeline, findings);
         return new Verdict(
                 findings, RestartCheck.check(network, timeline, history.run().routers(), findings));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.lab.history.Events;
@@ -51,21 +52,23 @@ final class CollapseCheck {
     }
 
     private final Timeline timeline;
+    private final BiPredicate<Integer, Long> isIsolated;
     private final Table ready;
     private final Table routers;
     private final int[] founders;
     private final List<Span> faults = new ArrayList<>();
     private final Map<Period, Tally> tallies = new ConcurrentHashMap<>();
 
-    /** Every event of the scenario but a surge is a fault. One that has no length lasts, unless it is a kill. */
-    CollapseCheck(Events network, Timeline timeline, JsonNode scenario) {
+    /** Every event of the scenario but a surge or a burst is a fault. One that has no length lasts, unless it is a kill. */
+    CollapseCheck(Events network, Timeline timeline, JsonNode scenario, BiPredicate<Integer, Long> isIsolated) {
+        this.isIsolated = isIsolated;
         this.ready = network.of(Kind.READY);
         this.routers = network.of(Kind.ROUTER);
         this.timeline = timeline;
         this.founders = founders(network, timeline);
         for (JsonNode event : scenario.path("events")) {
             String kind = event.path("kind").asText();
-            if (kind.equals("surge")) continue;
+            if (kind.equals("surge") || kind.equals("burst")) continue;
             double from = event.path("at_s").asDouble();
             double lasts = kind.equals("kill")
                     ? event.path("back_after_s").asDouble(0)
@@ -85,6 +88,7 @@ final class CollapseCheck {
         for (Fate fate : conversation.messages()) {
             if (!fate.wasAccepted() || fate.acceptedAt < readyAt) continue;
             if (timeline.excuses(sender, fate.scheduledAt) || timeline.excuses(receiver, fate.scheduledAt)) continue;
+            if (isIsolated.test(receiver, fate.acceptedAt)) continue;
             var period = new Period(conversation.target(), fate.acceptedAt - Math.floorMod(fate.acceptedAt, PERIOD_MS));
             if (isNearFault(period)) continue;
             if (!hasRelays(sender, fate.acceptedAt) && !hasRelays(sender, fate.acceptedAt + PERIOD_MS)) continue;

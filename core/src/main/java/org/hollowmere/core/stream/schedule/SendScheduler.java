@@ -39,9 +39,18 @@ public final class SendScheduler {
 
     private static final long PEER_LIFETIME_MILLIS = 60_000;
 
+    /** Of a line's bytes. The rest are headers, acknowledgements and the tunnels' upkeep. */
+    private static final double PAYLOAD_SHARE = 0.8;
+
+    /** What messages get of a line of 128 kbit/s. */
+    private static final double UNKNOWN_LINE_PER_SECOND = 8_000;
+
     static final int MAX_PEERS = 1024;
     private static final int MAX_RECENT_SENDS = 1024;
     private static final int MAX_PASSED_OVER = 64;
+
+    /** Full tunnels end a round of sending, but streams that find no route fill none. */
+    private static final int MAX_TURNS_AT_ONCE = 2 * Slices.STREAMS_IN_A_TURN;
 
     private enum Traffic {
         URGENT,
@@ -60,6 +69,7 @@ public final class SendScheduler {
     private final ExpiringMap<Address, PeerFlow> peers;
     private final LaneQueue conversations;
     private final LaneQueue transfers;
+    private final LateTransfers late;
     private final FairQueue<Traffic> classes;
     private final FairQueue.Flow<Traffic> urgentClass = new FairQueue.Flow<>(Traffic.URGENT);
     private final FairQueue.Flow<Traffic> answerClass = new FairQueue.Flow<>(Traffic.ANSWERS);
@@ -77,6 +87,7 @@ public final class SendScheduler {
         this.peers = new ExpiringMap<>(env.timers(), PEER_LIFETIME_MILLIS, MAX_PEERS);
         this.conversations = new LaneQueue(env.timers());
         this.transfers = new LaneQueue(env.timers());
+        this.late = new LateTransfers(env.timers());
         this.classes = new FairQueue<>(env.timers(), CellFormat.MAX_DATAGRAM);
     }
 
@@ -112,6 +123,7 @@ public final class SendScheduler {
     /** Queues a stream that has fragments to send. One that is already queued keeps its position. */
     public void request(Sender stream, ReadyQueue peer) {
         peer.add(stream);
+        if (peer.lane == Lane.TRANSFERS) late.update(stream);
         activate(peer);
     }
 
@@ -122,6 +134,7 @@ public final class SendScheduler {
 
     public void withdraw(Sender stream, ReadyQueue peer) {
         peer.remove(stream);
+        late.remove(stream);
         lane(peer.lane).update(peer);
     }
 
@@ -166,10 +179,28 @@ public final class SendScheduler {
     }
 
     /** What the lane has sent while it had a queue. Two of the smallest tunnels reserve a datagram a second. */
-    double measuredPerSecond(Lane lane) {
+    private double measuredPerSecond(Lane lane) {
         return Math.max(lane(lane).bytesPerSecond(), CellFormat.MAX_DATAGRAM);
     }
 
+    /** The rate by which a queue may grow: what the lane has just sent, or after a pause what the line is known to carry. */
+    double knownPerSecond(Lane lane) {
+        double measured = measuredPerSecond(lane);
+        if (Double.isFinite(measured)) return Math.min(measured, mostPerSecond());
+        return Math.min(
+                Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND), mostPerSecond());
+    }
+
+    int firstBytesToPeer() {
+        return env.tunnels().firstBytesToPeer();
+    }
+
+    /** What the operator's limit leaves for messages. */
+    double mostPerSecond() {
+        return PAYLOAD_SHARE * env.tunnels().line().limit();
+    }
+
+    /** The rate to which queues limit the lane just now. It is unlimited if there are none. */
     double bytesPerSecond(Lane lane) {
         return Math.min(allowedPerSecond(lane), measuredPerSecond(lane));
     }
@@ -235,12 +266,14 @@ public final class SendScheduler {
 
     /** Passes a NACK to the streams that recently sent to its lease. */
     public void onNack(long target, Nack nack, long waitMillis) {
-        recentSends.stream()
+        List<Sender> concerned = recentSends.stream()
                 .filter(send -> send.target == target && env.now() - send.at <= NACK_MILLIS)
                 .map(Send::stream)
                 .distinct()
-                .toList()
-                .forEach(sender -> sender.onNack(target, nack, waitMillis));
+                .toList();
+        // Each of a burst's datagrams brings the same news. A stream hears it once, until it sends there again.
+        if (nack == Nack.UNKNOWN || nack == Nack.UNREACHABLE) recentSends.removeIf(send -> send.target == target);
+        concerned.forEach(sender -> sender.onNack(target, nack, waitMillis));
     }
 
     private LaneQueue lane(Lane lane) {
@@ -260,15 +293,17 @@ public final class SendScheduler {
     }
 
     private void run() {
-        if (canSend()) sendWhileThereIsRoom();
-        scheduled = false;
+        scheduled = canSend() && sendWhileThereIsRoom();
+        if (scheduled) env.timers().after(1, this::run);
     }
 
-    private void sendWhileThereIsRoom() {
+    /** Returns whether it stopped only to end the router's turn. */
+    private boolean sendWhileThereIsRoom() {
         if (transfers.hasCandidate()) weighTransfers();
         List<Sender> urgentPassedOver = new ArrayList<>(0);
         List<Sender> answersPassedOver = new ArrayList<>(0);
-        while (true) {
+        int turnsLeft = MAX_TURNS_AT_ONCE;
+        for (; turnsLeft > 0; turnsLeft--) {
             boolean open = isAnyWindowOpen(Lane.CONVERSATIONS);
             classes.setActive(urgentClass, !urgent.isEmpty() && urgentPassedOver.size() < MAX_PASSED_OVER);
             classes.setActive(answerClass, !answering.isEmpty() && answersPassedOver.size() < MAX_PASSED_OVER);
@@ -281,7 +316,9 @@ public final class SendScheduler {
                 case URGENT -> sendUrgent(urgentPassedOver);
                 case ANSWERS -> sendAnswer(answersPassedOver);
                 case CONVERSATIONS -> conversations.serveNext();
-                case TRANSFERS -> transfers.serveNext();
+                case TRANSFERS -> {
+                    if (!late.serveFirst() && transfers.hasCandidate()) transfers.serveNext();
+                }
             }
             classes.onSent(turn, bytesInTurn);
         }
@@ -289,6 +326,8 @@ public final class SendScheduler {
         answersPassedOver.reversed().forEach(answering::addFirst);
         conversations.endRound();
         transfers.endRound();
+        late.endRound();
+        return turnsLeft == 0;
     }
 
     private void sendUrgent(List<Sender> passedOver) {

@@ -13,6 +13,7 @@ import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.CellPriority;
@@ -56,9 +57,6 @@ public final class CircuitManager {
     /** One for each link of a tunnel, and one more, so that an owner waits longer than its hops do. */
     private static final int LATE_ROUND_TRIPS = 4;
 
-    /** Far below a severe delay, or the queues would be back before the messages that had waited were through. */
-    private static final long OVERLOAD_ENDS_BELOW_MILLIS = 1_000;
-
     private final Environment env;
     private final Internet internet;
     private final Links links;
@@ -92,8 +90,8 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        budget = new BuildBudget(env.timers(), links::latenessMillis, this::buildsUnderWay);
-        priority = new BuildPriority(env.timers());
+        budget = new BuildBudget(env.timers(), links.load().lag(), links.load()::latenessMillis, this::buildsUnderWay);
+        priority = new BuildPriority(env);
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);
         guards = new GuardSet(env, links, selector);
@@ -140,10 +138,6 @@ public final class CircuitManager {
 
     public void onEachBuild(Runnable listener) {
         buildListener = listener;
-    }
-
-    public void setShortOfCpu(boolean isShort) {
-        budget.setShortOfCpu(isShort);
     }
 
     public SavedGuards savedGuards() {
@@ -235,7 +229,7 @@ public final class CircuitManager {
 
     /** How much longer than usual a round trip through a live tunnel may take just now. */
     long patienceMillis() {
-        return LATE_ROUND_TRIPS * links.worstDelayMillis();
+        return LATE_ROUND_TRIPS * links.load().worstDelayMillis();
     }
 
     /** For an answer through a tunnel, whose absence would cost the tunnel. */
@@ -244,14 +238,11 @@ public final class CircuitManager {
     }
 
     long latenessMillis() {
-        return links.latenessMillis();
+        return links.load().latenessMillis();
     }
 
-    /** Whether routers are too far behind to carry more. A slow line of our own is no overload: a round trip crosses it only twice. */
     boolean areRoutersOverloaded() {
-        return links.latenessMillis() >= OVERLOAD_ENDS_BELOW_MILLIS
-                && links.wasLatenessSevere()
-                && (budget.isThisRouterShort() || links.isLatenessUneven());
+        return links.load().areRoutersOverloaded();
     }
 
     private long buildsUnderWay() {
@@ -268,6 +259,10 @@ public final class CircuitManager {
 
     boolean isUplinkBusy() {
         return links.queueDelayMillis(Link.Priority.BEST_EFFORT) >= BUSY_UPLINK_MILLIS;
+    }
+
+    Tunnels.Line line() {
+        return new Tunnels.Line(links.knownCapacityKbit() * 1000 / 8.0, links.limitKbit() * (1000 / 8.0));
     }
 
     double idleBytesPerSecond() {
@@ -288,8 +283,9 @@ public final class CircuitManager {
             @Nullable LastingMiddles middles,
             PathSelector.Preference preference,
             Circuit.Builder builder) {
-        List<Contact> hops =
-                env.time().isSynchronised() ? selector.pathFrom(guard, rateClass, own, middles, preference) : null;
+        List<Contact> hops = env.time().isSynchronised()
+                ? selector.pathFrom(guard, rateClass, own, middles, avoidingSilentGuards(preference))
+                : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, builder);
@@ -300,6 +296,16 @@ public final class CircuitManager {
         all.add(circuit);
         byId.put(circuit.id, circuit);
         return circuit;
+    }
+
+    /** The link to a guard has found it silent, so no build need find that again with it as a middle hop. */
+    private PathSelector.Preference avoidingSilentGuards(PathSelector.Preference preference) {
+        List<RouterId> silent = all.stream()
+                .filter(circuit -> circuit.link.isSuspected())
+                .map(circuit -> circuit.hops.getFirst().id())
+                .toList();
+        return (relay, role) -> preference.weight(relay, role)
+                * (silent.contains(relay.id()) ? PathSelector.Preference.LAST_RESORT : 1);
     }
 
     void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {

@@ -37,6 +37,23 @@ public interface Tunnels {
 
     CongestionState load();
 
+    /**
+     * The rate of the router's own line, in bytes a second.
+     *
+     * @param known what it has been stated, measured or seen to carry. An idle line may carry far more
+     * @param limit what its operator allows
+     */
+    record Line(double known, double limit) {}
+
+    default Line line() {
+        return new Line(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+    }
+
+    /** What may be on its way to a peer whose path has not been measured. A line of 128 kbit/s needs half of a message's time for it. */
+    default int firstBytesToPeer() {
+        return 256 << 10;
+    }
+
     /** Whether the router's own line has a standing queue. */
     default boolean isUplinkBacklogged() {
         return false;
