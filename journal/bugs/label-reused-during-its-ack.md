@@ -9,4 +9,6 @@
 
 **Cause.** Two hosts cannot prove that the label had no other stream, so the ack is void if a use turns up that may be older. The other router has not seen the ack, and clocks may differ by 6 s, so its use may be older.
 
+**Beside a liar** the opposite can happen, as in seed 640082. The liar hides the label's other use, so an old ack hides the start of a newer stream, whose rest is shown. The start comes once the third host is heard, so out of order.
+
 **Not tried.** A router could list the acks before it stores a label's first answer, which costs a round trip, and still leaves the time that the ack is under way. To withhold the reply until the third host is heard would stop such acks while it is down. [The decision](../decisions/mail-as-facts.md) has the options that lost.

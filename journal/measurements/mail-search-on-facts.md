@@ -6,6 +6,7 @@
 
 - **The aim was 30,000 clean seeds on one commit, and no commit has had them.** The longest run had 4,200, at `eb07899f`, and five failed. Three are mended below.
 - **The other two still fail** (424146 and 424360), by [a repeat under a label that two routers use](../bugs/label-reused-during-its-ack.md). The judge does not excuse it.
+- **Two of 3,700 at `933d5e7a` still fail too,** by the same entry: 620261 repeats, and 640082 shows a stream out of order. There, 800 stories across an upgrade passed.
 - **A seed is no faster than before:** about a second of one core. The script now uses every core.
 - **On the old code, no seed was seen to [split an election](../bugs/liar-splits-an-election.md).** The liar lost mail there in other ways. The same fault, put into the new code, is found.
 - The judge and the upgrade have one author.
@@ -34,8 +35,9 @@ About 9,000 seeds ran on the first versions, and 1,500 stories [across an upgrad
 | 304114 | A keyed message overtook its stream | A liar hid a label's earlier use, so an old ack covered the stream until the third host was heard. The message was shown alone meanwhile, and now waits |
 | 412495 | **Two messages were lost** from a file | A parcel was stored below the floor, which counted as acknowledged. The erasure of a repeat behind it then covered it |
 | 408615 | A move left its mailbox offline | A host's clock, three days fast, had dated a break ahead, so every upload seemed older than that. The move now asks whether two hosts still have each parcel |
+| 640082 | **An answer could be lost**, as a test made from this story showed | An old ack hid a stream's start beside a liar. Over 8 days later the rest was acknowledged, and that ack no longer had a rival. It now falls with the first. The model in `verify/models/mail` lacks this rule |
 
-The last four each came once in some thousand stories, so rarer faults are likely to remain.
+The last five each came once in some thousand stories, so rarer faults are likely to remain.
 
 ## What the judge excuses
 

@@ -292,7 +292,7 @@ final class Facts {
     private void learn(Fact.Ack.Entry entry, boolean isWritten) {
         if (!acks.add(new MetAck(entry, isWritten, clock))) return;
         inventory.onAcked(entry);
-        if (entry.label() == 0) labels.forgetText(new MessageName(entry.stream(), entry.seq()));
+        labels.learn(entry);
     }
 
     private void learn(Fact.Pick pick, boolean isChosen) {

@@ -7,6 +7,8 @@ import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is shown and erased, rule by rule. */
@@ -179,6 +181,23 @@ class ReadingTest {
 
         assertThat(third.read()).isEmpty();
         assertThat(third.reading.lacksLetter()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, NOBODY})
+    void anAckOfWhatFollowsItFallsWithItEvenAfterTheOtherUseIsOld(int unheard) throws Exception {
+        var _ = repeatAnOldAckBesideALiar();
+        hosts.now += 9 * DAY;
+        var late = new Run(hosts, 0);
+        assertThat(late.read()).containsExactly("behind it");
+
+        var acknowledging = new Run(hosts, unheard);
+        var _ = acknowledging.ack("q", 1);
+        acknowledging.sweeper.sweep(true);
+
+        assertThat(run().read()).containsExactly("unread", "behind it");
+        acknowledgeAll();
+        assertThat(run().read()).isEmpty();
     }
 
     @Test
