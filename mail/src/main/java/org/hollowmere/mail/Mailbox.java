@@ -268,7 +268,7 @@ public final class Mailbox implements Destination.Listener {
         return Optional.of("The mailbox " + plan.name()
                         + " has mail that waits, since its hosts have no room to record what is shown."
                         + " Acknowledge what you have been shown, or tell their operator.")
-                .filter(_ -> cursor != null && cursor.isHeldUp());
+                .filter(_ -> cursor != null && cursor.isHeldUp() && plan.token() != null);
     }
 
     Optional<String> dropWarning() {

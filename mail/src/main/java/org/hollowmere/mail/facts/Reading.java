@@ -40,7 +40,7 @@ public final class Reading implements AutoCloseable {
     private volatile boolean isWaiting;
     private volatile boolean lacksLetter;
 
-    /** The predicate says whether a letter was sent after the connection began, so that no earlier reader has been shown it */
+    /** The predicate says whether a letter was sent after the connection began, so that no earlier reader has been shown it. */
     public Reading(Ledger ledger, Rows rows, Asker asker, Predicate<StoredLetter> isNew) {
         this.ledger = ledger;
         this.rows = rows;
@@ -56,14 +56,14 @@ public final class Reading implements AutoCloseable {
             mustAskAgain = false;
             ledger.change(_ -> progress.stuck().clear());
         }
-        for (boolean isAtEnd = false; ; ) {
+        while (true) {
             if (page.isEmpty()) page = fetchDue();
-            if (page.isEmpty() && !isAtEnd) {
+            if (page.isEmpty()) { // Also between questions about what waits, of which a stranger can leave any amount.
                 page = feed.next();
                 mustList = feed.hasMetFacts();
-                isAtEnd = page.isEmpty() && !mustList;
+                boolean mayHaveMore = mustList;
                 listIfDue();
-                if (page.isEmpty() && !isAtEnd) continue;
+                if (page.isEmpty() && mayHaveMore) continue;
             }
             if (page.isEmpty() && !askAboutObstacles(now)) return List.of();
             List<Showing> showings = page.isEmpty() ? List.of() : takePage(now);

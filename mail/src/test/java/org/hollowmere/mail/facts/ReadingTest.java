@@ -31,6 +31,26 @@ class ReadingTest {
     }
 
     @Test
+    void newMailDoesNotWaitUntilAllThatAStrangerLeftWaitingIsAskedAbout() throws Exception {
+        for (int stream = 10; stream < 310; stream++) {
+            var stranger = new Sender(hosts, stream, true);
+            var _ = stranger.write(true, "withheld");
+            stranger.send("waits");
+        }
+        var run = new Run(hosts, 0);
+        run.read();
+        int before = run.view.calls;
+        hosts.meanwhile = () -> {
+            if (run.view.calls == before + 2) first.send("new");
+        };
+
+        run.reading.askAgain();
+
+        assertThat(run.readPage()).hasSize(1);
+        assertThat(run.view.calls - before).isLessThan(10);
+    }
+
+    @Test
     void lettersBehindOneThatWasNeverStoredAreDiscarded() throws Exception {
         var _ = first.write(true, "failed");
         for (String text : List.of("behind it", "and behind that")) hosts.store(first.write(false, text), NOBODY);
