@@ -34,7 +34,9 @@ A liar beside a silent host could hide that a reader's label had been used befor
 One more rule came from reading, and has a fixed story. If a reader hides a message for such an ack, and shows the next under the router's label, that one's ack is final and covers both. So the rest of the stream waits for the third host, unless it can be shown under the same label.
 
 Two limits are left, both only while a host is silent and only for a program that uses labels again. That wait is one. The other is a repeat: another router's open connection uses the label within 6 s of the ack.
-Closing it takes a listing after each answer's write, and so a round trip more for every answer. Neither loses mail.
+Neither loses mail. The repeat is [an open bug](../bugs/label-reused-during-its-ack.md).
+It can be closed as in Dekker's algorithm, which was not built. The use that is stored with a parcel would only be a flag, which voids no ack. Before its first showing the reader lists the facts, and writes a second use, which does void acks, and names those it has met. An ack lists after its write, and is refused if it sees a flag.
+That costs every answer two more round trips, unless the flag and the listing go out beside the question.
 
 ## Where the code departs from the first design
 
@@ -44,6 +46,7 @@ Closing it takes a listing after each answer's write, and so a round trip more f
 | A predecessor that is provably erased counts as passed | Known resends leave holes in `seq`, so no ack need reach a letter's first `seq` less one. It also spares the upgrade a rule for old erasures |
 | Acks go 8 days behind the floor, not 32 | A drop's stream is idle for seven days at most, and each start lists them all |
 | An ack of a message that the run has not met reaches letters sent up to 6 s after it | Without that margin, a sender's fast clock would undo an honest ack |
+| Where picks wait for each other, the reader goes past one repeat | Letters are taken whole, so that needs no fault. To show the repeat alone renamed a message in 1 story of 5,000 |
 | A file stores no picks or skips | Its order gives them, and so mail stays readable on a full disk |
 | All that a run knows is rows of numbers behind one small interface | A mailbox may have millions of keys. A router spills the rows to SQLite beyond 4,096, and the logic needs no database |
 
@@ -62,5 +65,6 @@ The parts that this left alone have about 8,000, so the 10,214 of bac96f4a were 
 
 - The first keyed ack after a file's start waits until all its letters have been met, so that no resend keeps the text. With a million keyed messages that can pass the ack's 52 s, and it must then be sent again. An index of keys in the file would end that.
 - Each start lists ten days of acks. A mailbox that acknowledges all day needs them condensed, or listed from its oldest letter on.
+- The code lets a keyed message with no pick wait for the third host while an unproven ack hides it. The model lacks that wait.
 - A connection keeps a row for each stream that it has shown, on disk, until it ends.
-- The random model leaves out wrong clocks, keys that are used again, orphans, quotas and the upgrade. `ReadingTest` has fixed stories for some, and the lab's search draws others. Its Python has annotations, but does not pass `mypy --strict`.
+- The random model leaves out wrong clocks, keys that are used again, orphans, quotas and the upgrade. `ReadingTest` has fixed stories for some, and the lab's search draws others.

@@ -27,6 +27,10 @@ class Client:
 
     is_writer = False
 
+    store: Store
+    holders: dict[Id, set[int | None]]
+    cached: Facts | None
+
     def __init__(self, world: World, place: Place) -> None:
         self.w, self.place, self.alive = world, place, True
         self.store, self.holders, self.cached = {}, collections.defaultdict(set), None
@@ -53,7 +57,7 @@ class Client:
         only: Host | None = None,
     ) -> Task[list[Answer]]:
         """One round trip: a write, and then a listing, at each host. Returns the answers that match."""
-        answers = yield Call(self, put or {}, kinds, need, must_take, only)
+        answers: list[Answer] | None = yield Call(self, put or {}, kinds, need, must_take, only)
         if answers is None:
             raise Unavailable
         for answer in answers:
@@ -86,12 +90,15 @@ class Pause(NamedTuple):
 
 class Answer(NamedTuple):
     host: int
-    view: tuple
+    view: tuple[int, ...]
     took: bool
-    listed: dict
+    listed: Store
 
 
 class Call:
+    answers: list[Answer]
+    task: Task[Any] | None
+
     def __init__(
         self, client: Client, put: Store, kinds: tuple[str, ...], need: int, must_take: bool, only: Host | None
     ) -> None:
@@ -112,6 +119,10 @@ class Call:
 
 
 class Host:
+    store: Store
+    backup: Store
+    faces: dict[Client, Store]
+
     def __init__(self, number: int) -> None:
         self.number, self.store, self.backup = number, {}, {}
         self.up = self.serving = True

@@ -6,7 +6,7 @@ import collections
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-from records import CLOCK_ERROR, EXPIRY, Letter
+from records import CLOCK_ERROR, EXPIRY, Id, Letter
 from routers import Reader
 from rules import stats
 
@@ -23,6 +23,19 @@ class Broken(Exception):
 
 class Judge:
     """docs/application-socket.md. A `mail` is a key, or the (stream, seq) of a message without one."""
+
+    letter_of: dict[tuple[str, int], Letter]
+    letters: dict[Id, Letter]
+    stored: set[Id]
+    showings: dict[Reader, list[Showing]]
+    sent_seq: dict[str, int]
+    meant: set[Any]
+    final: dict[Any, int]
+    final_seq: dict[tuple[str, int], int]
+    names: dict[Any, tuple[str, int, str]]
+    lone: set[Id]
+    alone: dict[Any, str]
+    racing: list[tuple[str, str, Reader, int]]
 
     def __init__(self, world: World) -> None:
         self.w, self.letter_of, self.letters, self.stored = world, {}, {}, set()
@@ -62,7 +75,7 @@ class Judge:
             it.label == label
             and it.stream != stream
             and it.asker != on.number
-            and it.asker < at
+            and (it.asker or 0) < at
             and it.id[2] <= at + CLOCK_ERROR
             for label, stream, on, at in self.racing
             for it in self.letters.values()

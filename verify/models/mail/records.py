@@ -21,11 +21,11 @@ IN = "in its stream"  # How a pick shows a copy. Otherwise it has the label unde
 
 
 class Letter(NamedTuple):
-    id: tuple  # ("letter", day, serial)
+    id: Id  # ("letter", day, serial)
     stream: str
     first: int
-    keys: tuple  # None for a message without one
-    previous: tuple | None
+    keys: tuple[Key, ...]  # None for a message without one
+    previous: Id | None
     by_drop: bool
     label: str | None  # a reader's own
     asker: int | None
@@ -57,7 +57,8 @@ def floor_of(store: Store) -> int:
 
 
 def is_below(rid: Id, floor: int) -> bool:
-    return rid[1] < floor - (0 if rules.mutation == "FACTS_GO_WITH_MAIL" else DAYS_BEHIND_FLOOR.get(rid[0], 0))
+    day: int = rid[1]
+    return day < floor - (0 if rules.mutation == "FACTS_GO_WITH_MAIL" else DAYS_BEHIND_FLOOR.get(rid[0], 0))
 
 
 def merge(store: Store, rid: Id, record: Record) -> None:
@@ -71,6 +72,10 @@ def merge(store: Store, rid: Id, record: Record) -> None:
 
 class Facts:
     """All that a router concludes is this function of the records that it has met."""
+
+    acked: dict[str, int]
+    final: dict[str, int]
+    top: dict[Key, Any]
 
     def __init__(self, store: Store, today: int) -> None:
         self.today, self.floor = today, floor_of(store)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import rules
 from hosts import Client, Pause, Place, Task, Unavailable
-from records import BALLOT, CLOCK_ERROR, ERASED, FLOOR, IN, NEVER, V0, Facts, Key, Letter
+from records import BALLOT, CLOCK_ERROR, ERASED, FLOOR, IN, NEVER, V0, Facts, Id, Key, Letter, Store
 from rules import stats
 
 if TYPE_CHECKING:
@@ -17,6 +17,17 @@ if TYPE_CHECKING:
 
 class Reader(Client):
     """One connection. `shown` and the like are its memory, and end with it."""
+
+    ballot: tuple[int, int] | None
+    checked: set[Any]
+    next: dict[str, int]
+    gap: set[str]
+    taken: set[tuple[str, int]]
+    shown_keys: set[Key]
+    shown: list[tuple[str, int, Key, bool]]
+    labels: dict[str, str]
+    asked: dict[str, str]
+    proven: set[Any]
 
     def __init__(self, world: World, place: Place) -> None:
         super().__init__(world, place)
@@ -77,7 +88,8 @@ class Reader(Client):
                 )
                 if rules.mutation != "NO_GAP_SKIP":
                     before.append((stream, at, letter.first - 1))
-            verdicts, here = [], set(keys)
+            verdicts: list[tuple[int, Key, str | None]] = []
+            here = set(keys)
             for seq, key in letter.messages():
                 top = None if rules.mutation == "NO_ADOPT" else f.top.get(key)
                 is_out = seq <= f.acked[stream] or ((stream, seq) in f.skips and rules.mutation != "SKIP_REJOINS")
@@ -150,7 +162,8 @@ class Reader(Client):
             yield from self.call(kinds=("ack", "done"))
             self.ballot = ballot
             return True
-        first, entries = {}, collections.defaultdict(list)
+        first: Store = {}
+        entries = collections.defaultdict(list)
         for letter, _, _, verdicts in page:
             for seq, key, how in (it for it in verdicts if it[1]):
                 top = self.facts.top.get(key)
@@ -168,6 +181,7 @@ class Reader(Client):
                 if not all(it.took for it in answers):
                     self.w.judge.on_no_room(letter)
             if any(letter.keys):
+                assert self.ballot
                 self.picks += 1
                 body = (letter.id, letter.stream, letter.by_drop, tuple(entries[letter.id]))
                 first["pick", *letter.id[1:]] = ((*self.ballot, self.picks), body)
@@ -183,7 +197,7 @@ class Reader(Client):
                 stats["outbid"] += 1
                 return True
         # Rule 4. Skips follow the picks, and come before anything behind them is shown.
-        second = {}
+        second: Store = {}
         for letter, before, _, verdicts in page:
             passed = [
                 (letter.stream, seq, seq)
@@ -218,7 +232,9 @@ class Reader(Client):
             is_free = (
                 own and own not in self.asked and own not in self.labels and self.facts.users[own] <= {letter.stream}
             )
-            self.labels[own if letter.asker == self.number or is_free else "in-" + letter.stream] = letter.stream
+            self.labels[own if own and (letter.asker == self.number or is_free) else "in-" + letter.stream] = (
+                letter.stream
+            )
         return next(label for label, stream in self.labels.items() if stream == letter.stream)
 
     def show(self, letter: Letter, seq: int, key: Key, how: str) -> None:
@@ -308,6 +324,9 @@ class Writer(Client):
 
     is_writer = True
 
+    letters: list[Letter]
+    confirmed: set[Id]
+
     def __init__(
         self, world: World, place: Place, by_drop: bool, label: str | None = None, asker: Reader | None = None
     ) -> None:
@@ -323,7 +342,7 @@ class Writer(Client):
     def send(self, keys: tuple[Key, ...]) -> Task[None]:
         last = self.letters[-1] if self.letters else None
         first, previous = (last.first + len(last.keys), last.id) if last else (0, None)
-        asker = self.asker and self.asker.number
+        asker = self.asker.number if self.asker else None
         letter = Letter(
             ("letter", self.w.day, self.w.tick()), self.stream, first, keys, previous, self.by_drop, self.label, asker
         )
@@ -332,7 +351,7 @@ class Writer(Client):
         return self.write(letter)
 
     def write(self, letter: Letter) -> Task[None]:
-        records = {letter.id: (V0, letter)}
+        records: Store = {letter.id: (V0, letter)}
         if self.asker and rules.mutation != "NO_LABEL_FACT":
             earlier = [it[:2] for it in self.asker.facts.unproven if it[3][0] == self.label and it[0] != self.stream]
             after = () if rules.mutation == "NO_AFTER" else tuple(sorted(earlier))
@@ -355,6 +374,8 @@ class Writer(Client):
 class File:
     """A mailbox with one copy, of one stream without keys. Rule 9."""
 
+    mover: Writer | None
+
     def __init__(self, world: World) -> None:
         self.w, self.first, self.is_frozen, self.mover = world, 0, False, None
         self.letters = [
@@ -365,7 +386,7 @@ class File:
             world.judge.on_sent(letter)
 
     def is_busy(self) -> bool:
-        return self.mover and self.mover.alive
+        return self.mover is not None and self.mover.alive
 
     def read_and_acknowledge(self) -> None:
         if self.letters and not self.is_busy() and (not self.is_frozen or rules.mutation == "MOVE_THAWS"):
@@ -374,7 +395,8 @@ class File:
             self.w.judge.final[mail] = self.w.tick()
 
     def move(self, c: Client) -> Task[None]:
-        move, day, copies = self.w.tick(), self.w.day, []
+        move, day = self.w.tick(), self.w.day
+        copies: list[Letter] = []
         for it in self.letters:
             copies.append(
                 it._replace(id=("letter", day, self.w.tick()), previous=copies[-1].id if copies else None, move=move)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 
-from hosts import Client
+from hosts import Client, Place
 from judge import Broken
 from records import IN, Key
 from routers import File, Reader, Writer, sweep
@@ -13,6 +13,8 @@ from world import World
 
 class Story(World):
     """A fixed story. Host 2 is the liar, if there is one, and denies all that it has signed for."""
+
+    streams: dict[str, Writer]
 
     def __init__(self, liar: bool = False) -> None:
         super().__init__(1, False)
@@ -31,7 +33,8 @@ class Story(World):
         self.settle()
 
     def without(self, *hosts: int) -> None:
-        self.cuts = {(place, host) for place in (0, "sender") for host in hosts}
+        places: list[Place] = [0, "sender"]
+        self.cuts = {(place, host) for place in places for host in hosts}
 
     def read(self, credit: int = 99) -> Reader:
         reader = self.connect(0)

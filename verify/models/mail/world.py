@@ -5,7 +5,7 @@ from __future__ import annotations
 import random
 from typing import Any
 
-from hosts import Client, Host, Pause, Place, Task, Unavailable
+from hosts import Call, Client, Host, Pause, Place, Task, Unavailable
 from judge import Broken, Judge, Showing
 from records import ERASED, FLOOR, RESEND_DAYS, Id, Key, Record, Store, merge
 from routers import File, Reader, Writer, sweep
@@ -13,6 +13,18 @@ from rules import stats
 
 
 class World:
+    packets: list[tuple[Call, Host]]
+    paused: list[tuple[Client, Task[Any]]]
+    cuts: set[tuple[Place, int]]
+    leaked: list[tuple[Id, Record]]
+    written: list[tuple[Id, Record]]
+    readers: dict[Place, Reader]
+    closed_at: dict[Reader, int]
+    failed_at: dict[Id, Reader | None]
+    writers: list[Writer]
+    clients: list[Client]
+    keys: list[tuple[str, int]]
+
     def __init__(self, seed: int, verbose: bool) -> None:
         rng = self.rng = random.Random(seed)
         self.verbose, self.day, self.clock, self.is_ending = verbose, 100, 0, False
@@ -63,11 +75,11 @@ class World:
             if letter.id not in store and not host.lies:
                 self.judge.on_erased(letter)
 
-    def start(self, client: Client, task: Task[None]) -> None:
+    def start(self, client: Client, task: Task[Any]) -> None:
         self.clients.append(client)
         self.resume(client, task, None)
 
-    def resume(self, client: Client, task: Task[None], value: Any) -> None:
+    def resume(self, client: Client, task: Task[Any], value: Any) -> None:
         if not client.alive:
             return
         try:
@@ -166,8 +178,8 @@ class World:
         elif what == "kill":
             place = rng.choice(self.routers)
             self.leave(place)
-            for it in self.clients:
-                it.alive &= it.place != place
+            for client in self.clients:
+                client.alive &= client.place != place
         elif what == "heal":
             self.cuts = {it for it in sorted(self.cuts, key=str) if rng.random() < 0.3}
             for it in self.hosts:
@@ -212,9 +224,10 @@ class World:
     def act(self) -> None:
         rng, place = self.rng, self.rng.choice(self.routers)
         reader = self.readers.get(place)
-        (what,) = rng.choices(list(self.weights), self.weights.values())
+        (what,) = rng.choices(list(self.weights), list(self.weights.values()))
         if self.has_liar and self.theme != "mixed" and what in ("connect", "send") and rng.random() < 0.7:
-            caller = place if what == "connect" else "sender"  # It hears the liar, and only one honest host.
+            # It hears the liar, and only one honest host.
+            caller: Place = place if what == "connect" else "sender"
             self.cuts = {it for it in self.cuts if it[0] != caller} | {(caller, rng.randrange(2))}
         if what == "send":
             self.send()
@@ -230,15 +243,16 @@ class World:
         elif what == "sweep":
             client = Client(self, place)
             self.start(client, sweep(client))
-        elif what == "file" and rng.random() < 0.3:
+        elif what == "file" and self.file and rng.random() < 0.3:
             self.file.read_and_acknowledge()
-        elif what == "file" and self.file.letters and not self.file.is_busy():
+        elif what == "file" and self.file and self.file.letters and not self.file.is_busy():
             self.file.mover = Writer(self, 0, False)
             self.start(self.file.mover, self.file.move(self.file.mover))
         elif what == "fault":
             self.fault()
         elif what == "copy":
-            self.copy(*rng.sample(self.hosts, 2), rng.choice([0.5, 1]))
+            source_host, target = rng.sample(self.hosts, 2)
+            self.copy(source_host, target, rng.choice([0.5, 1]))
         elif what == "days":
             self.day += rng.choice([1, 3, 6, 6, 13, 26])
 
