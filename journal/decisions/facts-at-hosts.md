@@ -42,10 +42,9 @@ A move's records carry its position, so nothing is added to their formats, and t
 - **A note beside the file** lost. A backup that is put in the file's place would be taken for the file that had moved, and deleted.
 - **Ending a frozen try, and then deleting the file,** lost mail in a test: a copy of a frozen file can be restored without its token, and take more. The file is now moved again in any case, and the fingerprints leave out what has moved.
 
-Three things are not handled. Each can repeat a message or drop a warning, and none loses mail.
+Two things are not handled. Each can repeat a message or drop a warning, and none loses mail.
 
 - What a refused move of 4498513b left at the hosts, if its own erasing failed too, is no longer erased by the next move.
-- If 4498513b was killed during a move and is upgraded before it ends, a page of messages without keys can be shown twice. One ack covers both copies.
 - A gap that salvage has left is not marked once the file has moved. The mailbox says `restored`.
 
 ## On real processes
