@@ -18,7 +18,7 @@ public final class CleanedCopy implements Attachment {
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
     private final String ending;
-    private final Treatment treatment;
+    private volatile Treatment treatment;
 
     CleanedCopy(Report.Listed listed, Verdict verdict) {
         bytes = arena.allocate(listed.length());
@@ -45,6 +45,11 @@ public final class CleanedCopy implements Attachment {
     public synchronized byte[] read(long offset, int count) throws IOException {
         if (!arena.scope().isAlive()) throw new IOException("the file is no longer attached");
         return bytes.asSlice(offset, count).toArray(ValueLayout.JAVA_BYTE);
+    }
+
+    /** It has turned out to have a name that was removed from another file. */
+    void onNameFound() {
+        treatment = Treatment.PARTLY_CLEANED;
     }
 
     String ending() {

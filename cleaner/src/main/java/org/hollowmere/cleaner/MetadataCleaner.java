@@ -42,7 +42,9 @@ public final class MetadataCleaner implements AutoCloseable {
         List<String> found = file.cleaned().isEmpty()
                 ? NameSearch.find(List.copyOf(names), file.ending(), sent.stream())
                 : search(new Job(Job.Kind.SEARCH, file.ending(), List.copyOf(names)), sent);
-        return found.isEmpty() ? Optional.empty() : Optional.of(file.withNamesOfOthers(found));
+        if (found.isEmpty()) return Optional.empty();
+        file.copies().forEach(CleanedCopy::onNameFound);
+        return Optional.of(file.withNamesOfOthers(found));
     }
 
     @Override

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.attachment.Treatment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -25,6 +27,16 @@ class FileOptionsTest {
         assertThat(options.prepareWithoutAsking(one).name()).isEqualTo("file-1.bin");
         assertThatThrownBy(() -> options.prepare(List.of(one, other), new Output(), _ -> false))
                 .hasMessageContainingAll("other.dat", "cannot be checked");
+    }
+
+    @Test
+    void aCopyThatNamesTheAuthorOfAnotherFileIsOnlyPartlyCleaned() throws Exception {
+        Path notes = Files.writeString(folder.resolve("a.html"), "<html>Ask Jo Bloggs");
+        Path page = Files.writeString(folder.resolve("b.html"), "<html><meta name=author content='Jo Bloggs'>Minutes");
+
+        assertThat(new FileOptions().prepare(List.of(notes, page), new Output(), _ -> true))
+                .extracting(Attachment::treatment)
+                .containsExactly(Treatment.PARTLY_CLEANED, Treatment.CLEANED);
     }
 
     @Test
