@@ -34,14 +34,15 @@ import org.hollowmere.text.Problem;
 
 /** Takes letters from the hosts into an {@link Inbox}, for one check, and remembers how far their logs were read. */
 final class LetterReader implements MailFetch.Reader {
-    /** Under another roster the logs are read again, since it may vouch for replies that were passed over. */
-    private record SavedCursor(int roster, Cursor cursor) {
+    /** Under another roster or a newer reader the logs are read again, since either may take what was passed over. */
+    private record SavedCursor(int roster, Cursor cursor, int reader) {
         static SavedCursor read(WireReader in) throws Malformed {
-            return new SavedCursor(Encoding.number(in), Cursor.read(in));
+            return new SavedCursor(Encoding.number(in), Cursor.read(in), SeenItems.readerVersion(in));
         }
 
         void write(WireWriter out) {
             cursor.write(out.u32(roster));
+            out.u8(reader);
         }
     }
 
@@ -81,6 +82,7 @@ final class LetterReader implements MailFetch.Reader {
         Cursor from = desk.vault()
                 .get(Vault.Kind.LOG_CURSOR, null, SavedCursor::read)
                 .filter(saved -> saved.roster == roster.revision() && borrowed.isEmpty() && !inbox.hasDamagedLetters())
+                .filter(saved -> saved.reader == SeenItems.READER_VERSION)
                 .map(SavedCursor::cursor)
                 .orElse(Cursor.START);
         byte[] credential = Encoding.bytesOf(
@@ -90,7 +92,11 @@ final class LetterReader implements MailFetch.Reader {
         takeTombstones();
         erasures.afterFetch(last.complete().assurance() == Assurance.ALL);
         if (!last.next().equals(from))
-            desk.vault().put(Vault.Kind.LOG_CURSOR, null, new SavedCursor(roster.revision(), last.next())::write);
+            desk.vault()
+                    .put(
+                            Vault.Kind.LOG_CURSOR,
+                            null,
+                            new SavedCursor(roster.revision(), last.next(), SeenItems.READER_VERSION)::write);
         return last;
     }
 
@@ -122,7 +128,8 @@ final class LetterReader implements MailFetch.Reader {
     }
 
     private boolean isWorthAnotherTry(ItemId item) {
-        return borrowed.isPresent() && (seen.isIn(State.UNOPENED, item) || inbox.mayBeUnopened(item));
+        return seen.isUnopenedByEarlierReader(item)
+                || (borrowed.isPresent() && (seen.isIn(State.UNOPENED, item) || inbox.mayBeUnopened(item)));
     }
 
     /** After the letters, since a tombstone may be of a reply in a thread that has only just come. */
@@ -163,7 +170,7 @@ final class LetterReader implements MailFetch.Reader {
         SealedLetter.Opened opened =
                 own.or(() -> borrowed.flatMap(keys -> keys.open(item))).orElse(null);
         if (opened == null) {
-            desk.warnings().raise(StoredWarnings.Topic.UNOPENED);
+            if (!seen.isUnopenedByEarlierReader(item.id())) desk.warnings().raise(StoredWarnings.Topic.UNOPENED);
             seen.put(Map.of(item.id(), Seen.of(item.header(), State.UNOPENED)));
             return;
         }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.hollowmere.core.wire.Id;
@@ -46,6 +47,9 @@ final class SeenItems {
         }
     }
 
+    /** Raise it whenever a desk learns to read letters that it could not. What it passed over is then tried once more. */
+    static final int READER_VERSION = 1;
+
     private static final int FINAL = Integer.MAX_VALUE;
 
     /** No item has this id. What is stored under it is the latest expiry of those that have been forgotten. */
@@ -53,13 +57,27 @@ final class SeenItems {
 
     private final Vault vault;
     private final Map<ItemId, Seen> items = new ConcurrentHashMap<>();
+    private final Set<ItemId> unopenedByEarlierReader = ConcurrentHashMap.newKeySet();
     private volatile int forgottenUpTo;
 
     SeenItems(Vault vault) throws IOException {
         this.vault = vault;
-        vault.forEach(Vault.Kind.SEEN, record -> items.put(ItemId.read(record), Seen.read(record)));
+        vault.forEach(Vault.Kind.SEEN, record -> {
+            ItemId id = ItemId.read(record);
+            items.put(id, Seen.read(record));
+            if (isIn(State.UNOPENED, id) && readerVersion(record) < READER_VERSION) unopenedByEarlierReader.add(id);
+        });
         Seen forgotten = items.remove(FORGOTTEN);
         forgottenUpTo = forgotten == null ? -1 : forgotten.expires;
+    }
+
+    /** From the end of a record. The first readers stored none. */
+    static int readerVersion(WireReader record) throws Malformed {
+        return record.remaining() == 0 ? 0 : record.u8();
+    }
+
+    boolean isUnopenedByEarlierReader(ItemId item) {
+        return unopenedByEarlierReader.contains(item);
     }
 
     Map<ItemId, Seen> all() {
@@ -102,6 +120,7 @@ final class SeenItems {
             alongside.make();
         });
         items.putAll(changed);
+        unopenedByEarlierReader.removeAll(changed.keySet());
     }
 
     /** Until the desk is locked, so that the hosts' copies can take the place of damaged letters. */
@@ -159,6 +178,10 @@ final class SeenItems {
         vault.put(
                 Vault.Kind.SEEN,
                 id,
-                out -> out.bytes(id.reveal()).u32(seen.expires).u32(seen.roster).u8(seen.state.ordinal()));
+                out -> out.bytes(id.reveal())
+                        .u32(seen.expires)
+                        .u32(seen.roster)
+                        .u8(seen.state.ordinal())
+                        .u8(READER_VERSION));
     }
 }
