@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: BurstsTest.manyNewStreamsToANarrowDownlink (expected to fail)
+    Test: BurstsTest.manyNewStreamsToANarrowDownlink, BurstsTest.parallelDownloadsToANarrowLine (both expected to fail)
     Found by: a model testing the core, at f14d457b
 
 A SOCKS visitor with a steady downlink of 128 kbit/s fetched six files of 150 kB at once, among twelve real relays 40 ms apart. Seven of 12 were reset. No byte was wrong.

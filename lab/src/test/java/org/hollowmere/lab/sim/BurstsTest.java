@@ -51,7 +51,14 @@ class BurstsTest {
     @Test
     void hundredsOfShortMessagesOnNewStreams() throws Exception {
         run("events.0.streams=500", "events.0.peers=6", "events.0.size=3000", "network.lines.1.up_kbit=500")
-                .assertArrived(200);
+                .assertArrived(250);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/narrow-line-resets-parallel-downloads.md")
+    void parallelDownloadsToANarrowLine() throws Exception {
+        run("events.0.from=server", "events.0.to=narrow", "network.lines.1.down_kbit=1000")
+                .assertArrived(4);
     }
 
     @Test
