@@ -1,0 +1,48 @@
+# The tests that changed after `4498513b`
+
+Read up to `1bcde5ab` by a model that wrote none of the changes. Tests that were only added are not listed, unless they changed again. A verdict comes from reading, unless it tells of a run.
+
+## Tests and judges
+
+| test or rule | change | verdict |
+| --- | --- | --- |
+| `BurstsTest.parallelDownloadsToANarrowLine` | Added, and then deleted | **Wrongly deleted, and restored** as an expected failure. It fails with no fault: of five accepted messages to a downlink of 1 Mbit/s, four arrive. [That bug](../bugs/narrow-line-resets-parallel-downloads.md) was listed as open, but its only test had 128 kbit/s |
+| `BurstsTest.hundredsOfShortMessagesOnNewStreams` | 200 must arrive, where 250 had to | **Looser, with no reason given, and restored.** It passes with 250 |
+| `MailSearchTest`, seed 506298 | From an expected failure to the stories that once failed | **[An open bug](../bugs/letter-comes-again-at-full-hosts.md) has lost its test.** The seed passes only by its timing, as that entry says. It needs a seed that fails, or the cure |
+| the slots' rule R78 | No exception for a lookup that joins a search | Stricter. The sample that was excused must now be caught. `slots short` passed in one run |
+| `CollapseCheck` | In the search, messages to a router that is isolated behind NAT are not counted | Looser, and justified: the rule is about timeouts with no fault, and that router cannot be reached. The plan decides who is isolated, and not the product. A burst is no fault, so it excuses nothing |
+| eight classes in `core.stream`, with `admitsSurges` | The first allowance for a peer is lifted | Rightly changed: they test what follows a surge, which must first be accepted. Run without the switch, 14 cases stop where a send is to be accepted, and one where squatters are to have 1,000 streams. None fails a later assertion. They no longer run with the shipped allowance, which `PeerAllowanceTest` and `BurstsTest` do |
+| `SlotsTest` | `confirm` waits for room, within the same 5 s. One test first makes the slot known as fast | Rightly changed. The old file was run: two cases get `no_capacity`, and the third finds that the memory is not full. The time now includes the wait to be accepted |
+| `LivenessTest.noLinkIsQuietForAWhileAfterANeighbourHasDied` | Deleted, for four others | Justified: it stated a mechanism that is gone, and no promise. After a lone death, a second one on an idle link is now found later |
+| `LookupOrderTest` | Became `LookupQueueTest` | As strict on the order. The case of a waiter that stops asking is gone with the polling |
+| `SeatTest`, a twin that starts after a break | It is named once it asks to catch up, and not at once | Rightly changed: the old one required the clock that hid a forgotten host. It calls `onHeard` itself, so it would not notice a twin that sent no `Join` |
+| `StreamServerTest`, a reader behind callers who never acknowledge | The reader is a tenant, and the test is no longer expected to fail | **Narrower, and stricter in time**: the 4 s are gone, but a caller who is no tenant still waits. That is [a stated limit](../bugs/strangers-fill-a-drop.md) |
+| the store's `Judge` | It counts what a split group loses | As strict: the same rules and excuses |
+| `seats.pml` | `DOUBTS` has no clock | It follows `Doubts`, and no assertion changed |
+| `StoreSearchTest`, `RegressionStoriesTest`, `SteadyReaderTest` | Three expected failures must now pass | Stricter |
+| the harness's chat | It passes `--plain` | The same workload and rules. **But the default is now an encrypted file, which no plan kills or cuts off.** By hand, ten kills during the encryption of an old file lost nothing |
+| the harness and four `*IT`s | `keys export --plain` | As strict: the same bytes as before |
+| the prober, in `reach.py`, `BridgeIT` and the fuzzer | It sends a subprotocol, and not a cookie | As strict: that is where the hello now is |
+| `BadInputIT.uselessBootstrapFile` | Status 2, not 1 | Rightly changed. The changelog has the break |
+| `RecordingsTest`, `ArchivesTest`, `newsroom_pages.py` | More exact verdicts and words | As strict. The file is still held back |
+| `ConversationSite` | It answers a `Problem`, where it broke the connection | A test must now look at the answer to notice one, as a page does |
+| `./check`, `ModulesTest`, `PlatformRulesTest`, `TextTest`, the newsroom suite's sentences | They follow the new modules | As strict. `MailStories` has only moved, with its 26 tests |
+| `PageTest`, `TunnelAdmissionTest`, `BuildBudgetTest`, `LatenessTest`, `SlowNeighboursTest`, `HopCreditTest`, `WindowTunerTest`, `CongestedRequestsTest`, `Machine`, `VirtualBridges`, the chat's and the mail's tests | New signatures | As strict: the same numbers and seeds |
+
+## Reviewers' scripts that export keys
+
+`keys export` now refuses to write a bare key unasked, so these seven cannot tell as they are. They are to be run unchanged, with `HOLLOWMERE_KEYS_PASSPHRASE=x`:
+`ack-at-other-router-is-ignored`, `acked-mail-shown-from-cache`, `again-is-missing-at-second-router`, `delete-at-old-router-shuts-drop`, `twins-erase-each-others-copy`, `twins-labels-collide` and `file-is-lost-between-two-machines`.
+
+**That is as strict.** Each only hands the export to `keys import`, and none reads it. A sealed and a plain export of a mailbox with a reader were imported, and gave identical folders.
+With the variable, all seven were clean at `4856a077`, once each. The first and the sixth were also run with it at `bac96f4a`, and still showed their bugs. Without it, the sixth says that it cannot tell, and is not counted as clean.
+
+Five loads need the variable too: the faults of `stress`, and those of `core`, `store`, `connectors` and `operator`'s mail hosts. They were not run.
+
+## Dead cards
+
+**It is right that a source does not dial the upper half of its list.** A source that has dialled a possible far end refuses to call for ten minutes, since that relay could see both its address and the call. So dialling would mostly turn one failure into another, and show the address to one more relay.
+
+Ten sources each had a list of seven dead cards and one live one, among ten real relays. Five joined, one found no safe way, and four never dialled the live card. Both messages say to get a newer list, and neither claims that every router is dead.
+
+So the wrong answer is cured, and the outage is not: a source is shut out when the lower half of its list has gone. That needs a way to renew lists.
