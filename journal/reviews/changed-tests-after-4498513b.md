@@ -8,7 +8,7 @@ Read up to `1bcde5ab` by a model that wrote none of the changes. Tests that were
 | --- | --- | --- |
 | `BurstsTest.parallelDownloadsToANarrowLine` | Added, and then deleted | **Wrongly deleted, and restored** as an expected failure. It fails with no fault: of five accepted messages to a downlink of 1 Mbit/s, four arrive. [That bug](../bugs/narrow-line-resets-parallel-downloads.md) was listed as open, but its only test had 128 kbit/s |
 | `BurstsTest.hundredsOfShortMessagesOnNewStreams` | 200 must arrive, where 250 had to | **Looser, with no reason given, and restored.** It passes with 250 |
-| `MailSearchTest`, seed 506298 | From an expected failure to the stories that once failed | **[An open bug](../bugs/letter-comes-again-at-full-hosts.md) has lost its test.** The seed passes only by its timing, as that entry says. It needs a seed that fails, or the cure |
+| `MailSearchTest`, seed 506298 | From an expected failure to the stories that once failed | **[An open bug](../bugs/letter-comes-again-at-full-hosts.md) has lost its test.** The seed passes only by its timing, as that entry says. Mail as facts replaces that code |
 | the slots' rule R78 | No exception for a lookup that joins a search | Stricter. The sample that was excused must now be caught. `slots short` passed in one run |
 | `CollapseCheck` | In the search, messages to a router that is isolated behind NAT are not counted | Looser, and justified: the rule is about timeouts with no fault, and that router cannot be reached. The plan decides who is isolated, and not the product. A burst is no fault, so it excuses nothing |
 | eight classes in `core.stream`, with `admitsSurges` | The first allowance for a peer is lifted | Rightly changed: they test what follows a surge, which must first be accepted. Run without the switch, 14 cases stop where a send is to be accepted, and one where squatters are to have 1,000 streams. None fails a later assertion. They no longer run with the shipped allowance, which `PeerAllowanceTest` and `BurstsTest` do |
@@ -28,6 +28,25 @@ Read up to `1bcde5ab` by a model that wrote none of the changes. Tests that were
 | `ConversationSite` | It answers a `Problem`, where it broke the connection | A test must now look at the answer to notice one, as a page does |
 | `./check`, `ModulesTest`, `PlatformRulesTest`, `TextTest`, the newsroom suite's sentences | They follow the new modules | As strict. `MailStories` has only moved, with its 26 tests |
 | `PageTest`, `TunnelAdmissionTest`, `BuildBudgetTest`, `LatenessTest`, `SlowNeighboursTest`, `HopCreditTest`, `WindowTunerTest`, `CongestedRequestsTest`, `Machine`, `VirtualBridges`, the chat's and the mail's tests | New signatures | As strict: the same numbers and seeds |
+
+## Mail as facts
+
+Read on its branch, at `037a0e42`. The new models in `verify/models`, the new tests, `World`, `Owner`, `MailRouter` and the fuzzer's targets were not read.
+
+| test or rule | change | verdict |
+| --- | --- | --- |
+| `MailModel`, new rules | Order in a drop, false gaps, steady names, and `not_delivered` | Stricter |
+| `MailModel`, beside a liar | It excuses repeats, new names and a missing `again` | Looser, and justified: a loss is never excused, and the old search drew no liar. **The excuse lasts to the story's end**, so it would miss a repeat after the liar has gone, but for the last check that the mailbox empties. Without it, one of the 48 fixed stories fails: `evenIfAnotherRouterPinsThatCopyMeanwhile`, by a new name |
+| `MailModel`, after full disks | A failed copy may be replaced. An ack under a reused label is not final | The first follows a stated change. **The second is looser than before.** Both last to the story's end, even if the disks had room. Without this excuse, the search's 19 tests without a liar still pass, so it could be narrower |
+| `MailModel`, other | An ack under a reused label may be refused on more connections, and is not final after seven days. Expiry has 10 s of slack | Looser. A refusal is explicit, and no loss is excused but in those 10 s |
+| `DropStoriesTest.aLateAckOfAllThatWasShown…` | From an expected failure. The last connection now acknowledges before it reads | **The story was changed, and the old one still fails**: the resend is shown. That is justified, since its reader has then passed the gap, and the other answer loses mail. So that bug is fixed in part, and the rest is a limit |
+| `DropStoriesTest`, a lone letter | Its disks are full, but not past all writing. Its alternative is deleted | Justified. With the old disks it was run, and the ack fails openly |
+| `DropStoriesTest`, seven stories of full hosts | Full disks, in place of a proxy that refused keys | As strict, and several now assert the whole result. With even the reserve used up, the first keyed message now waits too, where it was shown |
+| `HostedMailTest`, `MailboxStoriesTest`, `MailStories`, and the models of closings | A failed message may be shown later. Tests of closings and voids are deleted | Rightly changed, with the contract. The replacements require that it comes once, and never after its ack |
+| `HostedMailTest`, three tests of acks at another router | Their mail is stored at the present, and not after the ack | Rightly changed for an hour. **A minute was also what a router with a fast clock would write**, and only the search's wrong clocks now cover that |
+| `HostedMailTest`, old tombstones | Under 20 records, not 14 | As strict: 18 are expected, and the tombstones would be twenty more |
+| `MailStories.anAckRemovesNothing…`, `MailStoreTest.deletingInSteps…` | No second stream under the same label on one connection | Rightly changed: the socket now refuses that |
+| `AckQueueTest` | It counts what is left in the file | As strict on the order of erasing. It no longer says what a reader is shown after a failed ack |
 
 ## Reviewers' scripts that export keys
 
