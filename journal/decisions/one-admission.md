@@ -21,6 +21,15 @@ Each row adds to those above. The seeds are 1 to 60, on which the changes were t
 | late transfers go by deadline | 12 | that upload fails 2 messages, not 4 |
 | a stated window for a slow reader; an unanswered stream weighs eight datagrams | 2 of 16 that were run again | no slow reader fails. Three bursts of new streams to 128 kbit/s fail 0, 33 and 21 messages, where they failed 36, 97 and 84 |
 
+On seeds 1,001 to 1,200, which were new, **99 failed before and 13 fail now.**
+
+| seeds | what fails | cause |
+| --- | --- | --- |
+| 1035, 1036, 1039, 1045, 1196 | 1 to 11 messages to a narrow downlink | [Open](../bugs/narrow-line-resets-parallel-downloads.md) |
+| 1006, 1190 | uploads on an unstated line | The lane measured 134 kB/s on a line of 62, since wide tunnels take a burst at once. Capping it by the line cures both (see below) |
+| 1057, 1090 | one upload on an unstated line of 128 kbit/s | The links never estimate a line under 200 kbit/s, so two messages are accepted where one fits |
+| 1027, 1040, 1042, 1130 | no message to 12 live addresses among 3,000 dead ones is accepted, on 128 or 256 kbit/s | Only 150 to 300 of the list are accepted in its 30 s, since the denials take the line. Denials should wait while new streams do |
+
 ## Rates
 
 [The protocol](../../docs/protocol/streams.md#congestion-and-overload) has the rules. There are two places where a burst can be too much, and each has a rate that outlasts a pause.
@@ -87,5 +96,7 @@ The aim was to delete five limiters. Only the lookups' bucket is gone, with `Loo
 | `SessionInitPacer` | Most of it is the protocol for [a busy peer](crowds.md): its share, and its proofs of work. Only its backoff is a limiter | Put that backoff under the peer's allowance |
 | `TunnelRpcClient`'s bucket for publications | They go through another pool than lookups, and cannot wait in a queue | |
 | the byte streams' `SendWindows` | It does what `PeerAllowances` now does, by receipts | Delete it, and measure downloads on real processes |
+
+Two changes are written and have not landed: "Refill a peer's retry budget by what arrives, and not by what is sent" and "Never take a lane to be faster than its line". They lack `outage`, `--explore` and real processes.
 
 Also open: [narrow downlinks](../bugs/narrow-line-resets-parallel-downloads.md), and [surges](../bugs/surge-fails-ordinary-messages.md).
