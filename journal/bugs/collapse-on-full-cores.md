@@ -72,3 +72,5 @@ Packets were then 3,490 to 4,197 a second. Only `RebuildStormTest`'s own seed wa
 | `outage`, one seed | 2,116; 1,993 | 164; 165 |
 
 **Still not done.** Neither 446 nor 40,000 real routers were run again. Each layer still has its own budget for retries. And a starved router still reads stale packets: in the simulator the busiest fell over a minute behind.
+
+**Since then,** routers [do less as soon as their cores are full](../decisions/doing-less-on-full-cores.md). That entry has runs of 1,000 real routers, and what still fails.

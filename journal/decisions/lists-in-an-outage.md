@@ -37,4 +37,4 @@ Not done:
 - **Checking a key's subgroup only when it is dialled.** That is three fifths of a check, but every router info would no longer be known to be valid.
 - **Fetching nothing while neighbours are late.** That had been tried, and taken out because the simulator showed little gain. It acts only after the cores have filled.
 
-**Where the code is.** What this entry describes was speed work. It is in commit 3fd9f7bd, and was [left out of the tree](../decisions/sorting-a-refused-change.md).
+**Where the code is.** What this entry describes was speed work. It is in commit 3fd9f7bd, and was [left out of the tree](../decisions/sorting-a-refused-change.md) at first. The three changes [came back](doing-less-on-full-cores.md) as part of the cure for the collapse.
