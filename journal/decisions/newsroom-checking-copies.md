@@ -44,3 +44,13 @@ One run each, on three busy cores, with files made by ffmpeg, ImageMagick, cairo
 | 80 s of full HD, 165 MB | not run | 12.5 s |
 | a manual of 36 pages | 2.2 s | 2.1 s |
 | a photograph with a point for each pixel | 7.3 s | 1.2 s |
+
+## A second pass, with other people's files
+
+About 700 pictures, 290 PDFs, 85 office files and 110 recordings were cleaned. Most of the pictures and documents are test data from Debian's packages, and a few come from real phones and scanners.
+Pictures and PDFs were compared with ImageMagick's and Poppler's view of their originals, and recordings by ffprobe's description. What was wrong has its entries in `journal/bugs`. These were seen and left:
+
+- An interlaced video that is encoded again is marked progressive, so players no longer hide its combing.
+- HDR video that is encoded again has 8 bits, and sound that changes its rate midway keeps the first rate.
+- Two WebM files in a row keep all their packets, but the copy states only the first one's length. What players make of it was not examined.
+- A copied video is still decoded for only its first 2 billion pixels. No file was tried that is longer.

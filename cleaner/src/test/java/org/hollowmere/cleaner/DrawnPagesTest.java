@@ -24,6 +24,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pictures that are made of a PDF's pages must show what those did, and no more. */
 @Tag("slow")
@@ -280,22 +281,54 @@ class DrawnPagesTest {
 
     @Test
     void aPhotographOfAPageKeepsItsPrintAndDoesNotSwell() throws IOException {
-        Files.writeString(
-                folder.resolve("words.pdf"),
-                pdf(
-                        "BT /H 4 Tf 5 TL 5 99 Td" + ("(" + "Paid to Northgate. ".repeat(5) + ")'").repeat(19) + " ET",
-                        "",
-                        "",
-                        ""));
-        shell(folder, "pdftoppm -q -jpeg -singlefile -scale-to 1600 words.pdf a");
-        String pdf = withPicture("DCTDecode", Files.readString(folder.resolve("a.jpg"), ISO_8859_1))
-                .replace("/Width 64/Height 64", "/Width 1600/Height 800");
+        String pdf = photographed(lines(4, 19));
 
         String large =
                 pdf.replace("[0 0 200 100]", "[0 0 2000 999]").replace("200 0 0 100 0 0 cm ", "2000 0 0 999 0 0 cm");
         assertThat(pixelsAcross(large)).isBetween(1600, 3000);
         int inATenth = pixelsAcross(pdf.replace("200 0 0 100 0 0 cm", "020 0 0 010 0 0 cm")) / 10;
         assertThat(inATenth / 200.0 * 4).as("pixels for a letter").isGreaterThan(6);
+    }
+
+    @Test
+    void lightPrintOnADarkScreenStaysLegible() throws IOException {
+        assertThat(pixelsForAPointOfAnInset("0.1 g 0 0 200 100 re f 1 g " + lines(4, 19)) * 4)
+                .isGreaterThan(6);
+    }
+
+    @Test
+    void soDoesALoneFootnote() throws IOException {
+        String footnote = " BT /H 2.2 Tf 5 3 Td (Paid to account 8836 0593 6680 3958, sort code 38-68-09) Tj ET";
+
+        assertThat(pixelsForAPointOfAnInset(lines(8, 9) + footnote) * 2.2).isGreaterThan(6);
+    }
+
+    /** As Chromium prints a fading gradient beside something that is blended. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/fading-gradient-changes-colour.md", withExceptions = AssertionError.class)
+    void aFadingGradientInAGroupKeepsItsColour() throws IOException {
+        String gradient = "<</PatternType 2/Matrix[800 0 0 400 0 0]/Shading<</ShadingType 3/ColorSpace/DeviceRGB"
+                + "/Coords[.5 .5 0 .5 .5 .5]/Extend[true true]/Function<</FunctionType 2/N 1/Domain[0 1]/C0[%s]/C1[0 0 0]>>>>>>";
+        String painted =
+                "%d 0 obj <<%s/BBox[0 0 800 400]/Resources<<%s>>/Length 44>>\nstream\n%s /Pattern cs /P scn 0 0 800 400 re f  \nendstream endobj\n";
+        String group = "/Subtype/Form/Group<</S/Transparency/I true>>";
+        String objects = painted.formatted(6, group, "/Pattern<</P 7 0 R>>", "      ")
+                + painted.formatted(
+                        7,
+                        "/PatternType 1/PaintType 1/TilingType 1/XStep 802/YStep 402",
+                        "/ExtGState<</G<</SMask<</S/Luminosity/G 8 0 R>>>>>>/Pattern<</P" + gradient.formatted("1 0 0")
+                                + ">>",
+                        "/G gs ")
+                + painted.formatted(
+                        8,
+                        group.replace("true", "true/CS/DeviceRGB"),
+                        "/Pattern<</P" + gradient.formatted("1 1 1") + ">>",
+                        "      ");
+        String pdf = pdf(".25 0 0 -.25 0 100 cm /X Do", "", "", objects)
+                .replace("/Resources<</Font", "/Resources<</XObject<</X 6 0 R>>/Font");
+
+        assertThat(colourAt(drawn(folder, picturesOf(pdf)), 0.5, 0.5))
+                .isEqualTo(colourAt(drawn(folder, pdf.getBytes(ISO_8859_1)), 0.5, 0.5));
     }
 
     /** As Ghostscript writes the bitmap fonts of TeX. */
@@ -308,6 +341,23 @@ class DrawnPagesTest {
                 .replace(HELVETICA + "/Encoding/WinAnsiEncoding", font);
 
         assertThat(colourAt(drawn(folder, picturesOf(pdf)), 0.5, 0.5)).isEqualTo("black");
+    }
+
+    private static String lines(int size, int count) {
+        return "BT /H %d Tf %s TL 5 99 Td%s ET"
+                .formatted(size, 1.25 * size, ("(" + "Paid to Northgate. ".repeat(5) + ")'").repeat(count));
+    }
+
+    /** The drawing is photographed, and the photograph is set on a page at a tenth of its size. */
+    private double pixelsForAPointOfAnInset(String drawing) throws IOException {
+        return pixelsAcross(photographed(drawing).replace("200 0 0 100 0 0 cm", "020 0 0 010 0 0 cm")) / 10.0 / 200;
+    }
+
+    private String photographed(String drawing) throws IOException {
+        Files.writeString(folder.resolve("words.pdf"), pdf(drawing, "", "", ""));
+        shell(folder, "pdftoppm -q -jpeg -singlefile -scale-to 1600 words.pdf a");
+        return withPicture("DCTDecode", Files.readString(folder.resolve("a.jpg"), ISO_8859_1))
+                .replace("/Width 64/Height 64", "/Width 1600/Height 800");
     }
 
     private int pixelsAcross(String pdf) throws IOException {

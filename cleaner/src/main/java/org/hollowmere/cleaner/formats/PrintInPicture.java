@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /**
  * Finds how far a picture of print can be shrunk, by shrinking some of its rows and counting the strokes that are left. Those
  * of a logo stay apart until it is tiny, and those of small letters merge at once. So do a photograph's leaves, which
- * nobody needs to read: print is told from those by lying on light paper.
+ * nobody needs to read: print is told from those by lying on light paper, or on a dark screen.
  */
 final class PrintInPicture {
     /** Between the factors that are tried. */
@@ -30,20 +30,51 @@ final class PrintInPicture {
 
     private static final double SHARE_KEPT = 0.75;
 
-    private PrintInPicture() {}
+    /** A band of this many rows, with this many strokes in each on average, has a line of print. */
+    private static final int BAND = 12;
+
+    private static final int STROKES_OF_A_LINE = 20;
+
+    private final BufferedImage picture;
+
+    /** Light print on a dark ground is looked at as its negative. */
+    private final boolean isNegative;
+
+    private PrintInPicture(BufferedImage picture, boolean isNegative) {
+        this.picture = picture;
+        this.isNegative = isNegative;
+    }
 
     /** Infinite if it can be shrunk by the {@code wanted} factor, or is not of print. */
     static double mostShrinking(BufferedImage picture, double wanted) {
-        List<int[]> rows = rows(picture, 1);
+        return Math.min(
+                new PrintInPicture(picture, false).mostShrinking(wanted),
+                new PrintInPicture(picture, true).mostShrinking(wanted));
+    }
+
+    private double mostShrinking(double wanted) {
+        List<int[]> rows = someRows(1);
         int strokes = strokes(rows, 0);
-        if (strokes < MIN_STROKES || strokes(rows, paperOf(rows)) < SHARE_OF_PAPER * strokes)
-            return Double.POSITIVE_INFINITY;
+        int paper = paperOf(rows);
+        if (strokes < MIN_STROKES || strokes(rows, paper) < SHARE_OF_PAPER * strokes) return Double.POSITIVE_INFINITY;
         int kept = 1;
         for (int factor = 2; kept < Math.min(wanted, MAX_FACTOR); factor = (int) Math.ceil(factor * STEP)) {
-            if (strokes(rows(picture, factor), 0) < SHARE_KEPT * strokes) return kept;
+            // Halving is judged only on the whole, or every fine scan with a patch of halftone would keep its size.
+            if (strokes(someRows(factor), 0) < SHARE_KEPT * strokes || (factor > 2 && losesALine(factor))) return kept;
             kept = factor;
         }
         return Double.POSITIVE_INFINITY;
+    }
+
+    /** A footnote is too small a share of a page to be missed in the whole. */
+    private boolean losesALine(int factor) {
+        int height = Math.ceilDiv(BAND, factor) * factor;
+        for (int top = 0; top + height <= picture.getHeight(); top += height) {
+            int strokes = strokes(band(top, height, 1), 0);
+            if (strokes >= STROKES_OF_A_LINE * height
+                    && factor * strokes(band(top, height, factor), 0) < SHARE_KEPT * strokes) return true;
+        }
+        return false;
     }
 
     /** The darkest grey of the paper. Lighter than white, if there is none. */
@@ -74,21 +105,27 @@ final class PrintInPicture {
         return strokes;
     }
 
-    /** Some rows of greys, once each square of {@code factor} pixels has become one. */
-    private static List<int[]> rows(BufferedImage picture, int factor) {
-        int width = picture.getWidth() / factor * factor;
-        if (width == 0 || factor > picture.getHeight()) return List.of();
+    private List<int[]> someRows(int factor) {
+        if (factor > picture.getHeight()) return List.of();
         return IntStream.range(0, ROWS)
-                .mapToObj(n -> {
-                    int[] pixels =
-                            picture.getRGB(0, (picture.getHeight() - factor) * n / ROWS, width, factor, null, 0, width);
-                    int[] sums = new int[width / factor];
-                    for (int i = 0; i < pixels.length; i++) sums[i % width / factor] += greyOnWhite(pixels[i]);
-                    return Arrays.stream(sums)
-                            .map(sum -> sum / (factor * factor))
-                            .toArray();
-                })
+                .mapToObj(n -> row((picture.getHeight() - factor) * n / ROWS, factor))
                 .toList();
+    }
+
+    private List<int[]> band(int top, int height, int factor) {
+        return IntStream.range(0, height / factor)
+                .mapToObj(n -> row(top + n * factor, factor))
+                .toList();
+    }
+
+    /** Its greys, once each square of {@code factor} pixels has become one. */
+    private int[] row(int top, int factor) {
+        int width = picture.getWidth() / factor * factor;
+        int[] pixels = picture.getRGB(0, top, width, factor, null, 0, width);
+        int[] sums = new int[width / factor];
+        for (int i = 0; i < pixels.length; i++)
+            sums[i % width / factor] += greyOnWhite(isNegative ? pixels[i] ^ 0xffffff : pixels[i]);
+        return Arrays.stream(sums).map(sum -> sum / (factor * factor)).toArray();
     }
 
     /** A strong colour counts as dark: it is ink, and not paper. */
