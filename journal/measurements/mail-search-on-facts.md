@@ -36,8 +36,9 @@ About 9,000 seeds ran on the first versions, and 1,500 stories [across an upgrad
 | 412495 | **Two messages were lost** from a file | A parcel was stored below the floor, which counted as acknowledged. The erasure of a repeat behind it then covered it |
 | 408615 | A move left its mailbox offline | A host's clock, three days fast, had dated a break ahead, so every upload seemed older than that. The move now asks whether two hosts still have each parcel |
 | 640082 | **An answer could be lost**, as a test made from this story showed | An old ack hid a stream's start beside a liar. Over 8 days later the rest was acknowledged, and that ack no longer had a rival. It now falls with the first. The model in `verify/models/mail` lacks this rule |
+| 704318 | A message changed its name in a move | An abandoned try's mark turned up, so its pick counted, though its letter was erased. The later try's pick now wins |
 
-The last five each came once in some thousand stories, so rarer faults are likely to remain.
+The last six each came once in some thousand stories, so rarer faults are likely to remain.
 
 ## What the judge excuses
 

@@ -98,7 +98,7 @@ class MailSearchTest {
 
     /** journal/measurements/mail-search-on-facts.md has their causes. */
     @ParameterizedTest
-    @ValueSource(longs = {300032, 304114, 408615})
+    @ValueSource(longs = {300032, 304114, 408615, 704318})
     void storiesThatFailedWhenMailBecameFacts(long seed) throws Exception {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }

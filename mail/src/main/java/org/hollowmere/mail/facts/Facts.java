@@ -162,8 +162,14 @@ final class Facts {
     @Nullable
     Copy pickFor(Key key) {
         Copy top = null;
-        for (Copy copy : copiesOf(key)) if (copy.shownAs != null && (top == null || copy.rank > top.rank)) top = copy;
+        for (Copy copy : copiesOf(key)) if (copy.shownAs != null && (top == null || outranks(copy, top))) top = copy;
         return top;
+    }
+
+    /** Two tries of a move bring the same pick. The first may have been abandoned and erased, though its mark turned up. */
+    private static boolean outranks(Copy one, Copy other) {
+        if (one.rank != other.rank) return one.rank > other.rank;
+        return one.name.equals(other.name) && one.letter.compareTo(other.letter) > 0;
     }
 
     /** Whether this run has had that entry chosen, and knows of no pick that overrules it. */
