@@ -61,7 +61,13 @@ class NewsroomSearchTest {
 
     @Test
     void aRenewalMayBeRefusedIfTheSpareFolderHasPublishedAnotherRetention() throws Exception {
-        Log log = StoryRun.run(RandomStory.draw(6_303_901));
+        assertThat(StoryRun.run(RandomStory.draw(6_303_901)).findings()).isEmpty();
+
+        // That seed meets the refusal only with some timings. These steps always do.
+        List<Step> steps = List.of(
+                new Step.PublishSpare(false), new Step.WaitForPeople(), new Step.Renew(7), new Step.WaitForPeople());
+        Log log = StoryRun.run(new Story(
+                Seeds.of(1), 3, 2, 1, 30, new SimNetwork.Line(Duration.ofMillis(200), 50_000), List.of(), steps));
         assertThat(log.findings()).isEmpty();
         assertThat(log.lines()).anyMatch(line -> line.contains("renewal does not hold"));
     }
