@@ -11,4 +11,6 @@
 
 **Beside a liar** the opposite can happen, as in seed 640082. The liar hides the label's other use, so an old ack hides the start of a newer stream, whose rest is shown. The start comes once the third host is heard, so out of order.
 
+**A refused ack can count,** as in seed 936152, with a liar and full disks. The ack is written, its router then learns of another use, and answers `bad_request`. A later listing of three hosts lacks that use, probably since its write had failed, and makes the ack final. The message was the one that the program had acknowledged, but the reply had said that nothing was erased. Once the ack is written, the reply should leave that open. No test shows this.
+
 **Not tried.** A router could list the acks before it stores a label's first answer, which costs a round trip, and still leaves the time that the ack is under way. To withhold the reply until the third host is heard would stop such acks while it is down. [The decision](../decisions/mail-as-facts.md) has the options that lost.

@@ -4,9 +4,10 @@
 
 ## Misses
 
-- **The aim was 30,000 clean seeds on one commit, and no commit has had them.** The longest run had 4,200, at `eb07899f`, and five failed. Three are mended below.
+- **The aim was 30,000 clean seeds on one commit, and no commit has had them.** Of 4,200 at `eb07899f`, five failed. Three are mended below.
 - **The other two still fail** (424146 and 424360), by [a repeat under a label that two routers use](../bugs/label-reused-during-its-ack.md). The judge does not excuse it.
 - **Two of 3,700 at `933d5e7a` still fail too,** by the same entry: 620261 repeats, and 640082 shows a stream out of order. There, 800 stories across an upgrade passed.
+- **One of 4,200 at `c60cfd3d`, the last run, fails as `lost`** (936152). An ack was refused, and erased its message all the same. That entry has it too.
 - **A seed is no faster than before:** about a second of one core. The script now uses every core.
 - **On the old code, no seed was seen to [split an election](../bugs/liar-splits-an-election.md).** The liar lost mail there in other ways. The same fault, put into the new code, is found.
 - The judge and the upgrade have one author.
