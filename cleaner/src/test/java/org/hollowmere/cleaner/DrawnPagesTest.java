@@ -24,7 +24,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pictures that are made of a PDF's pages must show what those did, and no more. */
 @Tag("slow")
@@ -305,8 +304,7 @@ class DrawnPagesTest {
 
     /** As Chromium prints a fading gradient beside something that is blended. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/fading-gradient-changes-colour.md", withExceptions = AssertionError.class)
-    void aFadingGradientInAGroupKeepsItsColour() throws IOException {
+    void aFadingGradientInAFormIsHeldBackAndElsewhereKeepsItsColour() throws IOException {
         String gradient = "<</PatternType 2/Matrix[800 0 0 400 0 0]/Shading<</ShadingType 3/ColorSpace/DeviceRGB"
                 + "/Coords[.5 .5 0 .5 .5 .5]/Extend[true true]/Function<</FunctionType 2/N 1/Domain[0 1]/C0[%s]/C1[0 0 0]>>>>>>";
         String painted =
@@ -327,8 +325,15 @@ class DrawnPagesTest {
         String pdf = pdf(".25 0 0 -.25 0 100 cm /X Do", "", "", objects)
                 .replace("/Resources<</Font", "/Resources<</XObject<</X 6 0 R>>/Font");
 
-        assertThat(colourAt(drawn(folder, picturesOf(pdf)), 0.5, 0.5))
-                .isEqualTo(colourAt(drawn(folder, pdf.getBytes(ISO_8859_1)), 0.5, 0.5));
+        String onThePage = pdf("/Pattern cs /P scn 0 0 200 100 re f", "", "", objects)
+                .replace("/Resources<</Font", "/Resources<</Pattern<</P 7 0 R>>/Font")
+                .replace("/PatternType 1", "/PatternType 1/Matrix[.25 0 0 .25 0 0]");
+
+        assertThat(verdictOn(pdf)).isEqualTo(Verdict.NOT_DRAWN);
+        assertThat(verdictOn(pdf.replace(group + "/BBox", "/Subtype/Form/BBox")))
+                .isEqualTo(Verdict.NOT_DRAWN);
+        assertThat(colourAt(drawn(folder, picturesOf(onThePage)), 0.5, 0.5))
+                .isEqualTo(colourAt(drawn(folder, onThePage.getBytes(ISO_8859_1)), 0.5, 0.5));
     }
 
     /** As Ghostscript writes the bitmap fonts of TeX. */

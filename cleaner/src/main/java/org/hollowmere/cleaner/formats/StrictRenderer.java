@@ -3,6 +3,7 @@ package org.hollowmere.cleaner.formats;
 import java.awt.BasicStroke;
 import java.awt.Color;
 import java.awt.Graphics2D;
+import java.awt.Paint;
 import java.awt.geom.AffineTransform;
 import java.awt.geom.Rectangle2D;
 import java.awt.image.BufferedImage;
@@ -154,6 +155,7 @@ final class StrictRenderer extends PDFRenderer {
 
     private final class Drawer extends PageDrawer {
         private boolean isInLetter;
+        private int patternsInForms;
 
         Drawer(PageDrawerParameters parameters) throws IOException {
             super(parameters);
@@ -173,6 +175,21 @@ final class StrictRenderer extends PDFRenderer {
         public void processPage(PDPage page) throws IOException {
             toPixels = getGraphics().getTransform();
             super.processPage(page);
+        }
+
+        /**
+         * A tiling pattern is drawn during this call. If that is in a form, PDFBox gives a gradient under a soft mask
+         * its last colour throughout, and does not complain.
+         */
+        @Override
+        protected Paint getPaint(PDColor colour) throws IOException {
+            if (!colour.isPattern()) return super.getPaint(colour);
+            if (patternsInForms > 0 && getGraphicsState().getSoftMask() != null) throw new HeldBack(Verdict.NOT_DRAWN);
+            int added = getLevel() > 0 ? 1 : 0;
+            patternsInForms += added;
+            Paint paint = super.getPaint(colour);
+            patternsInForms -= added;
+            return paint;
         }
 
         @Override
