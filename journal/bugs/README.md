@@ -6,6 +6,7 @@ Written by `scripts/journal-index`.
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
+- [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
@@ -17,8 +18,8 @@ Written by `scripts/journal-index`.
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
 - [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
+- [Home relays fill up while a range of servers stands idle](one-hosting-range.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
 - [Failures that were seen once, and not explained](seen-once.md)
@@ -32,7 +33,6 @@ Written by `scripts/journal-index`.
 - [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
-- [Several streams to one slow reader can still have accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
@@ -47,6 +47,7 @@ Written by `scripts/journal-index`.
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
 - [Readers can be warned of a loss that did not happen](power-cut-counts-as-a-break.md)
+- [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
@@ -138,6 +139,7 @@ Written by `scripts/journal-index`.
 - [A burst of connections to one name was told that the router was not ready](burst-to-a-name-is-not-ready.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
+- [A site whose line was full did not notice a dead visitor](busy-site-misses-a-dead-visitor.md)
 - [A key that had been started could be cancelled](cancel-after-start-lifts-the-guard.md)
 - [Cancelling a key of bac96f4a made its seat look vacant](cancel-forgets-healthy-host.md)
 - [A web page's 105 became 10 to the 5th, and the reverse](cancelled-superscript-changes-a-number.md)
@@ -150,6 +152,7 @@ Written by `scripts/journal-index`.
 - [Contact cards saw every restart, and an outage showed a router to most relays](cards-and-new-guards-see-restarts.md)
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
 - [Cells behind a picture left without a question](cells-behind-a-picture.md)
+- [A chain of Opus streams kept its tags](chained-opus-keeps-its-tags.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
 - [The chat's history was not encrypted](chat-is-not-encrypted.md)
 - [The chat said that the hosts keep a file whose first parts it had erased there](chat-says-hosts-keep-an-erased-file.md)
@@ -179,6 +182,7 @@ Written by `scripts/journal-index`.
 - [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
 - [After a restore, a discarded message was called received](copied-history-gives-false-receipt.md)
 - [Copies of mail could take the room that acknowledging it needs](copies-take-the-room-for-acks.md)
+- [A copy with another file's author in it was marked "cleaned"](copy-with-a-name-is-marked-cleaned.md)
 - [Text behind a picture leaves without a question](covered-text-is-not-found.md)
 - [Short messages overdrew a reader's credit by far more than 2 MiB](credit-overrun-by-short-messages.md)
 - [A cropped picture in an OpenDocument file showed another piece after cleaning](cropped-picture-moves.md)
@@ -209,6 +213,7 @@ Written by `scripts/journal-index`.
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
+- [A dead peer with many streams held up the whole router](dead-peer-stalls-the-router.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
 - [A dead slot that owed only receipts kept a sender from the live one](dead-slot-blocks-the-live-one.md)
 - [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
@@ -242,6 +247,7 @@ Written by `scripts/journal-index`.
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
 - [`/file` did not find a file that was dragged onto the terminal](dragged-file-is-not-found.md)
+- [A file that is dragged onto the chat without `/file` has its path sent](dragged-path-is-sent-as-a-text.md)
 - [A replaced host said "erase its disk" while it had the only copy of a tip's files](drained-host-has-the-only-files.md)
 - [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
 - [After a loss of several letters, a drop's stream was shown out of order](drop-is-reordered-after-a-loss.md)
@@ -280,6 +286,7 @@ Written by `scripts/journal-index`.
 - [`publish` blamed the steps of a move for a roster that had expired](expired-roster-blamed-on-its-steps.md)
 - [An erased tip came back under one wrong clock](expired-tip-comes-back.md)
 - [`keys export` in a script writes the key unencrypted, in silence](export-writes-a-bare-key.md)
+- [A fading gradient in a PDF may arrive in another colour](fading-gradient-changes-colour.md)
 - [A backup that failed replaced a damaged key chain, and nobody was told](failed-backup-hides-new-chain.md)
 - [A backup that failed left a copy of the desk](failed-backup-leaves-draft.md)
 - [A failed `keys export` left an empty file, which blocked the next try](failed-export-blocks-retry.md)
@@ -356,6 +363,7 @@ Written by `scripts/journal-index`.
 - [The chat did not tell of a lost message if the next post was discarded](gap-is-dropped-with-its-post.md)
 - [A gap was not told if only a repeat followed it](gap-is-lost-behind-a-repeat.md)
 - [Garbage filled the larger heap](garbage-fills-heap.md)
+- [A grey JPEG kept its colour profile](grey-jpeg-keeps-its-profile.md)
 - [A grey scan with an RGB profile arrived garbled](grey-scan-arrives-garbled.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
 - [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
@@ -521,6 +529,7 @@ Written by `scripts/journal-index`.
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
 - [The comparison with LibreOffice failed on a busy machine](office-check-counts-pages-too-early.md)
+- [Writing to thousands of offline addresses failed the messages to online ones](offline-addresses-starve-live-ones.md)
 - [An old ack erased a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
 - [A message to a slot failed with `timeout` before it was sent](old-doubt-fails-a-message-unsent.md)
@@ -553,6 +562,7 @@ Written by `scripts/journal-index`.
 - [An open behind a deletion was not told in time that the hosts are down](open-waits-behind-a-deletion.md)
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
 - [New checks held back or questioned four harmless kinds of file](ordinary-files-now-refused.md)
+- [Ordinary scans were held back for a harmless complaint](ordinary-scan-is-held-back.md)
 - [A picture in the unseen branch of a Word field appeared in the copy](other-branch-shows-its-picture.md)
 - [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
@@ -571,6 +581,7 @@ Written by `scripts/journal-index`.
 - [The pages left people stuck, or told them the wrong thing](pages-left-people-stuck.md)
 - [The pages lost typed text, and kept what was no longer true](pages-lose-typed-text.md)
 - [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
+- [Parallel uploads on a narrow line were all accepted, and all timed out](parallel-uploads-all-time-out.md)
 - [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
 - [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
 - [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)
@@ -583,6 +594,8 @@ Written by `scripts/journal-index`.
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
 - [A photographed page was enlarged eight times](photographed-page-swells.md)
 - [A source could send their phrase as a message, unwarned](phrase-is-sent-as-a-message.md)
+- [A phrase is sent if it has no spaces, or comes from a Turkish keyboard](phrase-passes-in-other-spellings.md)
+- [Some pictures arrived in other tones](picture-arrives-in-other-tones.md)
 - [`ping` failed while every slot stood aside](ping-fails-while-a-server-is-down.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
@@ -591,6 +604,7 @@ Written by `scripts/journal-index`.
 - [A cleaned page split a figure, and ordinary pages were held back](plain-pages-are-refused-or-changed.md)
 - [A PNG with a negative length kept its cleaner busy for half an hour](png-chunk-of-no-bytes.md)
 - [One host could make a desk erase prekeys that tips still needed](prekeys-erased-on-one-hosts-word.md)
+- [Print in a PDF's picture still blurred if it was light, or only one line](print-in-a-picture-blurs.md)
 - [Mail was erased before its printed copy was on the disk](printed-mail-not-synced.md)
 - [A router answered a private address](private-address-answered.md)
 - [A new network promoted too many floodfills](promotion-draws-twice.md)
@@ -623,6 +637,7 @@ Written by `scripts/journal-index`.
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [A backup that the hosts refused took a mailbox away from them](refused-backup-unhosts-mailbox.md)
+- [systemd restarts a bridge whose settings were refused](refused-bridge-is-restarted.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
 - [A reader that came during a refused deletion was not shown the oldest mail](refused-delete-hides-mail.md)
 - [Mail that a refused move had copied came back after its mailbox was deleted](refused-move-leaves-mail-at-hosts.md)
@@ -853,6 +868,7 @@ Written by `scripts/journal-index`.
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
 - [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
 - [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
+- [Several streams to one slow reader had accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [Two stories fail the newsroom's search](two-stories-fail-the-search.md)
 - [A send that was never accepted was answered with `timeout`](unaccepted-send-timed-out.md)
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
@@ -872,6 +888,7 @@ Written by `scripts/journal-index`.
 - [A key that was never started ousted a healthy host](unused-replacement-key.md)
 - [A member who had left and come back was dropped by the upgrade](upgrade-drops-a-returned-member.md)
 - [No plan upgraded a released newsroom under kills](upgrade-had-no-plan.md)
+- [An upgraded desk never opened a tip that was too new for it before](upgraded-desk-never-opens-a-newer-tip.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
 - [A variable that a formula spelt in other capitals was dropped](variable-in-other-case-is-dropped.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)

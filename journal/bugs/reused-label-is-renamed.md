@@ -1,7 +1,7 @@
 # Unacknowledged answers on a label that is used again come back under another
 
     Findings: new
-    Status: open
+    Status: no fix is possible
     Test: MailStories.thatStreamKeepsItsLabelOnTheNextConnection (expected to fail)
     Found by: a model testing the fixes to stored mail, at 95454d0f
 
@@ -19,3 +19,5 @@
 4. So the new answer needs another name, or acks need a new field, which released programs do not send.
 
 **What the product says.** The renamed answer has `again`, and now `answers`, with the label that was chosen. The ambiguous ack gets `bad_request`, with the reason. Nothing is lost, and a label that is used once is never renamed.
+
+**A second reader of this proof, a model that wrote none of it, agrees.** Holding the new answer back until the connection has had time to repeat old acks does not help, since nothing bounds when a program sends one.

@@ -25,6 +25,7 @@ Written by `scripts/journal-index`.
 - [A crowd of strangers](crowds.md)
 - [Calling libsodium without allocating](crypto-libsodium.md)
 - [Not waking for acks and keepalives](deferrable-packets.md)
+- [Doing less as soon as the cores are full](doing-less-on-full-cores.md)
 - [How a drop resumes, and what that leaves behind](drop-resuming.md)
 - [Drops: mail for someone whose router is off](drops.md)
 - [Encrypting the chat's file](encrypting-the-chat.md)
@@ -86,6 +87,7 @@ Written by `scripts/journal-index`.
 - [Small files first, and leaving a dead host on a slow line](newsroom-transfers.md)
 - [Telling people only what is known](newsroom-what-is-known.md)
 - [One address under load](one-address-under-load.md)
+- [One admission](one-admission.md)
 - [One congestion controller](one-controller.md)
 - [One harness for every black-box check](one-harness.md)
 - [One class decides what is believed of the table](one-judge-of-the-table.md)

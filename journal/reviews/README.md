@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The audit's plans, changes and runs](audit-runs.md)
+- [The tests that changed after `4498513b`](changed-tests-after-4498513b.md)
 - [Existing tests, models and rules that changed since 9300dcf1](changed-tests-after-9300dcf1.md)
 - [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
 - [The tests that changed after ca6302b1](changed-tests-after-ca6302b1.md)
@@ -71,6 +72,7 @@ Written by `scripts/journal-index`.
 - [What seven testers and the fuzzer checked after ca6302b1, and their leads](testers-leads-after-ca6302b1.md)
 - [What testers checked after f14d457b, and their leads](testers-leads-after-f14d457b.md)
 - [Loosened tests, and other seeds](tests-on-other-seeds.md)
+- [The fixes outside mail and cleaning, tried as a user](tried-as-a-user-after-4498513b.md)
 - [Another try at unmasking with one machine](unmasking-again.md)
 - [Upgrades from the releases, by hand and by test](upgrades-by-hand.md)
 - [Promises that were weakened, and tests that were loosened, between 179b17f6 and bac96f4a](weakened-promises.md)
