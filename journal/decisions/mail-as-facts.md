@@ -58,13 +58,13 @@ That costs every answer two more round trips, unless the flag and the listing go
 
 ## What it did not gain
 
-**Mail's code has grown, to about 15,400 lines.** The guess was that 5,000 would go and 2,500 come. About 4,100 went with whole files. But `mail.facts` has 2,600 new lines, the hosts' side 2,000, and the upgrade and `answers` 900.
+**Mail's code has grown, to 15,632 lines.** The guess was that 5,000 would go and 2,500 come. About 4,100 went with whole files. But `mail.facts` has 2,600 new lines, the hosts' side 2,000, and the upgrade and `answers` 900.
 The parts that this left alone have about 8,000, so the 10,214 of bac96f4a were out of reach.
 
 ## What is left
 
 - The first keyed ack after a file's start waits until all its letters have been met, so that no resend keeps the text. With a million keyed messages that can pass the ack's 52 s, and it must then be sent again. An index of keys in the file would end that.
 - Each start lists ten days of acks. A mailbox that acknowledges all day needs them condensed, or listed from its oldest letter on.
-- The code lets a keyed message with no pick wait for the third host while an unproven ack hides it. The model lacks that wait.
+- The code lets a keyed message with no pick wait for the third host while an unproven ack hides it. The model lacks that wait, and the rule that such an ack falls with an earlier one of its stream. Both belong there before the next change.
 - A connection keeps a row for each stream that it has shown, on disk, until it ends.
 - The random model leaves out wrong clocks, keys that are used again, orphans, quotas and the upgrade. `ReadingTest` has fixed stories for some, and the lab's search draws others.
