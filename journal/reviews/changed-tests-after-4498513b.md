@@ -65,3 +65,22 @@ Five loads need the variable too: the faults of `stress`, and those of `core`, `
 Ten sources each had a list of seven dead cards and one live one, among ten real relays. Five joined, one found no safe way, and four never dialled the live card. Both messages say to get a newer list, and neither claims that every router is dead.
 
 So the wrong answer is cured, and the outage is not: a source is shut out when the lower half of its list has gone. That needs a way to renew lists.
+
+## The last changes
+
+Read from `037a0e42` to `57242e10` by another model that wrote none of the changes. It ran nothing. **None of these was weakened without a reason.** The row on the large mailbox's first write tells of an earlier change that left a gap.
+
+| test or rule | change | verdict |
+| --- | --- | --- |
+| `NewsroomSearchTest.aRenewalMayBeRefused…` | Its seed need no longer meet the refusal. Fixed steps must | As strict. The seed still runs, and must break no rule. The steps publish a spare with 30 days and then renew with 7, which is the case in the test's name. Both old assertions apply to them. They have no faults, so no test now requires the refusal amid a drawn story's |
+| `DrawnPagesTest.aFadingGradient…` | From an expected failure that compared colours. The same PDF must now be held back | **Another demand, and justified**: a page that cannot be drawn faithfully is to be held back, and the changelog and the bug's entry say so. It adds a form that is no group, and the same pattern on the page, which must keep its colour. So holding back every gradient would fail. The drawing is not cured, and a source gets no cleaned copy of such a page from Chromium |
+| `DrawnPagesTest.aPhotographOfAPage…` | Its PDF comes from shared methods | As strict: the same print and limits |
+| `HostedMailTest.aLargeMailboxTakesMail…`, in `b6d8ccfa`, just before this range | It waits until three requests for the epoch have been seen, and then counts | As strict as just before: only puts, and three at most. The wait keeps out the third host's request, which may come after two hosts have answered |
+| the same test, in `35b920d7` | It finds the epoch before it counts | **Narrower than before mail became facts, and not listed above.** The first write now needs the epoch, so the change has a reason. But the test once saw all that this write waits for, and would now pass if finding the epoch read the whole mailbox. The code asks only for short pages from about the present. The test already collects those requests, and should bound them before it clears them |
+| `HostedMailTest`, in `9117baef` | Two places find the epoch before they cut hosts off | Rightly changed: without it, nothing would be written to the one host. No assertion changed |
+| `verify/models/mail/search` | Seed 4388 runs before the others | Stricter for the model, which must hold on it too. No seed is dropped. The check of mutations is easier to pass, and rightly so: it asks for one story that fails without each safeguard. By its comment, no lower seed shows `GIVE_UP_IN_ANY_ORDER`, so the ordinary 3,000 would miss that mistake. A fixed story would outlast a change in the draws. If the seed stops showing it, the check fails |
+| the rest of `verify/models/mail` | Types, and guards against `None` | As strict. No guard changes a case that the stories reach, and the random draws are the same |
+| `BurstsTest` | 250 again, and the downloads are back | Restored with the numbers that they had. The downloads are expected to fail, for any exception |
+| `MailSearchTest` | Seed 704318 is added | Stricter |
+
+`DamagedPicturesTest`, `FileOptionsTest`, `ReadingTest`, `NewerSourceTest` and the rest of `DrawnPagesTest` only gained tests. The one of a damaged JPEG 2000 picture is expected to fail, for [a new bug](../bugs/damaged-jpeg-2000-hangs-the-cleaner.md).
