@@ -73,6 +73,7 @@ The plain address on the same router had a message after 9 s. It was also the on
 | f52090fb, seed 33002, on three cores of its own | **56 of 2,815** | 31.3 |
 | 331d3759, seed 33005, on four cores of its own | **133 of 2,813** | 25.9 |
 | e9cd27a4, seed 109064, on nine cores that other plans shared | **308 of 3,064** | 34.0 |
+| with [one admission](../decisions/one-admission.md), seed 71006, on four cores of a full machine | **144 of 2,295** | 23.5 |
 
 No other rule broke. In the second, the two streams that were traced were bursts of 30 to mailboxes. Plain addresses took 1 to 7 s in the median, and mailboxes mostly 10 to 35.
 A stream's batches go to the hosts one at a time, and each 12 kB took 12 to over 27 s, so the third missed its deadline. The ends' lines were about 90% full.

@@ -97,6 +97,6 @@ The aim was to delete five limiters. Only the lookups' bucket is gone, with `Loo
 | `TunnelRpcClient`'s bucket for publications | They go through another pool than lookups, and cannot wait in a queue | |
 | the byte streams' `SendWindows` | It does what `PeerAllowances` now does, by receipts | Delete it, and measure downloads on real processes |
 
-Two changes are written and have not landed: "Refill a peer's retry budget by what arrives, and not by what is sent" and "Never take a lane to be faster than its line". They lack `outage`, `--explore` and real processes.
+Two changes are written and have not landed: "Refill a peer's retry budget by what arrives, and not by what is sent" and "Never take a lane to be faster than its line". Together they fail `SteadyLoadTest.whenNothingGetsThroughTheQueuesMostMessagesAreRefused`, which the second cannot affect. The rest of `core`'s tests and the simulator's pass. They also lack `outage`, `--explore` and real processes.
 
-Also open: [narrow downlinks](../bugs/narrow-line-resets-parallel-downloads.md), and [surges](../bugs/surge-fails-ordinary-messages.md).
+Also open: [narrow downlinks](../bugs/narrow-line-resets-parallel-downloads.md), and [surges](../bugs/surge-fails-ordinary-messages.md). In one real run of `surge`, 144 of 2,295 ordinary messages failed, which is within the earlier runs' range. Its lines are full of other routers' cells, which these rates do not foresee.
