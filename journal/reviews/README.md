@@ -2,6 +2,7 @@
 
 Written by `scripts/journal-index`.
 
+- [A newcomer looks for three places to change](a-newcomer-after-4498513b.md)
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The audit's plans, changes and runs](audit-runs.md)
 - [The tests that changed after `4498513b`](changed-tests-after-4498513b.md)

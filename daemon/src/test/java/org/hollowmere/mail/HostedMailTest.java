@@ -737,6 +737,7 @@ class HostedMailTest extends MailStories {
         };
         var _ = store.storage().newestEpoch();
         Polling.await("the slowest host to be asked too", () -> requests.size() >= 3);
+        assertThat(requests).as("those that find the epoch").hasSizeLessThanOrEqualTo(6);
         requests.clear();
 
         assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
