@@ -110,6 +110,7 @@ final class MailModel {
 
         void onShown(String text, String label, long seq, boolean again, boolean gap) {
             record("shown", number, text, label, seq, again ? "again" : "new", gap ? "gap" : "-");
+            check(byText.containsKey(text), "shown though never sent", text);
             Copy copy = copy(text);
             Mail mail = copy.mail;
             var showing = new Showing(this, label, seq, copy, gap, ++clock);

@@ -104,6 +104,13 @@ class MailSearchTest {
     }
 
     @Test
+    void aMessageWhoseTextAFileHasErasedIsNotShownEmptyAfterAMove() throws Exception {
+        World.run(
+                1_506_380,
+                world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
+    }
+
+    @Test
     void aHostThatSignsForAMessageAndDeniesItCannotHaveItMadeVoid() throws Exception {
         World.run(Seeds.of(1), world -> {
             var model = new MailModel(world::now);

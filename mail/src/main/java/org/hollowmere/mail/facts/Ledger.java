@@ -3,9 +3,11 @@ package org.hollowmere.mail.facts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +110,18 @@ public final class Ledger {
     public boolean hasMet(MessageName name) {
         return think(it -> it.inventory().letterReaching(name) != null
                 || it.hasAck(new Fact.Ack.Entry(name.stream(), name.seq(), Long.MAX_VALUE, false, 0)));
+    }
+
+    /** The {@code seq}s of a file's messages whose text the {@link Sweeper} has erased, or that had none and are acknowledged. */
+    public Set<Long> emptiedIn(StoredLetter letter) {
+        return think(facts -> letter.messages().stream()
+                .filter(it -> it.data().length == 0)
+                .filter(it -> it.key() != null
+                        ? facts.standingOf(it.key()) == Standing.DONE
+                        : facts.standingOf(new MessageName(letter.stream(), it.seq()), letter.sentAt())
+                                != Standing.UNREAD)
+                .map(StoredLetter.Part::seq)
+                .collect(Collectors.toSet()));
     }
 
     /** Whether a message with that key has been acknowledged for good. */

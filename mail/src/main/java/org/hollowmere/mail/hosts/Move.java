@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -164,6 +165,10 @@ public final class Move {
                 List<Fact> derived = ledger.meet(letter);
                 Parcel parcel = known.without(whole).orElse(null);
                 if (parcel == null) continue;
+                // A host that hid their ack would have them shown again, as messages with no text.
+                Set<Long> emptied = ledger.emptiedIn(letter);
+                parcel.letters().removeIf(it -> emptied.contains(it.seq()));
+                if (parcel.letters().isEmpty()) continue;
                 Position at = move.withNumber(parcels.incrementAndGet());
                 records.add(
                         parcel.at(at).after(known.follow(letter.stream(), at)).toItem());
