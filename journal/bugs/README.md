@@ -14,6 +14,7 @@ Written by `scripts/journal-index`.
 - [An acknowledged answer comes again if another router uses its label in the same moment](label-reused-during-its-ack.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
+- [In a small network, `mail-hosts found` and `status` can find no safe way for minutes](mail-hosts-finds-no-safe-way.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
@@ -508,6 +509,7 @@ Written by `scripts/journal-index`.
 - [A router that was running did not load the keys that a move brought](moved-keys-are-not-loaded.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
 - [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
+- [After a move, an acknowledged message can come again with no text](moved-message-comes-again-empty.md)
 - [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)

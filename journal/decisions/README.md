@@ -62,6 +62,7 @@ Written by `scripts/journal-index`.
 - [Mailboxes on the store](mailboxes-on-the-store.md)
 - [Many drops at three hosts](many-drops-at-a-host.md)
 - [What a floodfill may tell one router](marking-by-floodfills.md)
+- [Modules by who runs them](modules-by-who-runs-them.md)
 - [A monthly cap is a line that narrows](monthly-cap.md)
 - [A line that narrows, and relays that step aside](narrow-lines.md)
 - [A network that started as two](netdb-cold-start.md)
@@ -143,4 +144,5 @@ Written by `scripts/journal-index`.
 - [How a server tells its visitors apart](visitors-of-a-site.md)
 - [What an ack names](what-an-ack-names.md)
 - [Who holds a seat](who-holds-a-seat.md)
+- [Work that is in the history, but not in the tree](work-beside-the-tree.md)
 - [Writing to one host](writing-to-one-host.md)

@@ -21,7 +21,7 @@ The second is the cheap one, at three to four core-minutes. `large-run` with 500
 
 ## What was tried
 
-The switches are on the branch `storm-experiments`. All rows have [the cure for lists](lists-in-an-outage.md), which is now in the tree.
+The switches are in commit `7aa6aa0e`. All rows have [the cure for lists](lists-in-an-outage.md), which is now in the tree.
 
 | added, in L5 | peak packets, of a calm 66 | least delivery in 5 s, of about 0.75 | failed |
 | --- | --- | --- | --- |
@@ -68,7 +68,7 @@ Renewing suspected replicas less often was dropped: an endpoint can forge the NA
 In 9813 the machine had about 13 of its 32 cores. They were full from the first start, messages failed long before the fault, and there were 2,884 violations. It shows that a network which never has enough CPU still accepts what it cannot deliver.
 The other three had none.
 
-**`large-run` still fails:** 451 of 100,000 messages on seed 1, with no promise broken. The branch `storm-tuning` has three more cuts. With it none failed on seed 1, but 823 on seed 2, and a restart took 56 s.
+**`large-run` still fails:** 451 of 100,000 messages on seed 1, with no promise broken. Commit `ba5998e4` has three more cuts. With it none failed on seed 1, but 823 on seed 2, and a restart took 56 s.
 With cores to spare the peak was 1.8 times the calm, for the cuts alone.
 
 | p99, ms (150 or 200 routers, about 180 s) | before | after |

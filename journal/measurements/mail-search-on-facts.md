@@ -49,3 +49,7 @@ Each is a limit that [the socket's page](../../docs/application-socket.md) state
 - After full disks: a copy that had no receipt may be replaced by its resend.
 - Under a label that is used again, an ack from any connection but the asker's may be refused.
 - 10 s at a letter's expiry, for clocks.
+
+## A later run
+
+At `57242e10`, one of 7,200 new seeds from 1500000 failed. It showed [a message with no text after a move](../bugs/moved-message-comes-again-empty.md), which is mended.
