@@ -23,6 +23,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.node.Harness;
 import org.hollowmere.node.KeystreamRandom;
+import org.hollowmere.node.Machine;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Transport;
 import org.hollowmere.node.UdpSocket;
@@ -52,6 +53,11 @@ public final class ClientRouter implements AutoCloseable {
     /** For hosts to hear that our streams have ended. */
     private static final long FAREWELL_MILLIS = 50;
 
+    @FunctionalInterface
+    private interface Line {
+        Transport open(boolean knowsIpv6) throws IOException;
+    }
+
     private final RouterLoop loop;
     private final boolean testnet;
     private final Duration firstAnswer;
@@ -75,21 +81,24 @@ public final class ClientRouter implements AutoCloseable {
     /** For a program that may start several routers, one after another. */
     public static ClientRouter start(BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses)
             throws Problem {
-        return start(joining, savedPeers, witnesses, null, Harness.NONE);
+        Line line = knowsIpv6 -> joining.bridges().isEmpty()
+                ? Machine.linked().udpForClient(knowsIpv6)
+                : BridgeTransport.open(joining.bridges(), knowsIpv6);
+        return start(joining, savedPeers, witnesses, line, Harness.NONE);
     }
 
     /** For the lab, whose emulated line is at a known address. Only a testnet allows that. */
     public static ClientRouter startInHarness(BootstrapOptions joining, InetSocketAddress address, Harness harness)
             throws Problem {
         if (!joining.testnet()) throw new IllegalArgumentException("a harness needs a testnet");
-        return start(joining, new byte[0], WitnessStore.inMemory(), address, harness);
+        return start(joining, new byte[0], WitnessStore.inMemory(), _ -> UdpSocket.bind(address), harness);
     }
 
     private static ClientRouter start(
             BootstrapOptions joining,
             byte[] savedPeers,
             WitnessStore witnesses,
-            @Nullable InetSocketAddress address,
+            Line line,
             Harness harness)
             throws Problem {
         byte[] earlierWitnesses = witnesses.load();
@@ -99,11 +108,7 @@ public final class ClientRouter implements AutoCloseable {
         if (savedPeers.length == 0) checkCards(joining);
         try {
             boolean knowsIpv6 = RouterSetup.namesIpv6(cards, savedPeers);
-            Transport transport = address != null
-                    ? UdpSocket.bind(address)
-                    : joining.bridges().isEmpty()
-                            ? UdpSocket.bindForClient(0, knowsIpv6)
-                            : BridgeTransport.open(joining.bridges(), knowsIpv6);
+            Transport transport = line.open(knowsIpv6);
             Endpoint endpoint = transport.endpoint();
             RouterConfig config = joining.testnet() && areOnOneMachine(cards)
                     ? RouterConfig.client(endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)

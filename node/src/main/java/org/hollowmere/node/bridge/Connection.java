@@ -3,8 +3,12 @@ package org.hollowmere.node.bridge;
 import org.hollowmere.core.wire.Malformed;
 
 /** One WebSocket, which carries whole messages in order. */
-interface Connection {
+public interface Connection {
     String UNREACHABLE = "it cannot be reached, or refuses connections";
+    String IMPOSTOR = "what answered is not the bridge that the card names";
+
+    /** The longest message. */
+    int MAX_BYTES = BridgeRecord.MAX_SIZE;
 
     interface Listener {
         /** If this throws, the connection is closed. */

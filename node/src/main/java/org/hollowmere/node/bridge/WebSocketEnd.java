@@ -81,7 +81,7 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
             try {
                 if (listener != null) listener.onMessage(message);
             } catch (Malformed _) {
-                fail("what answered is not the bridge that the card names");
+                fail(IMPOSTOR);
             }
         });
     }
