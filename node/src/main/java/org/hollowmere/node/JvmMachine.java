@@ -22,6 +22,11 @@ final class JvmMachine implements Machine {
     }
 
     @Override
+    public boolean hasUdp() {
+        return true;
+    }
+
+    @Override
     public Transport udpForClient(boolean knowsIpv6) throws IOException {
         return UdpSocket.bindForClient(0, knowsIpv6);
     }

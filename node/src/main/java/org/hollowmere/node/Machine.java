@@ -18,6 +18,8 @@ public interface Machine {
     /** The memory that a router may plan with. */
     long heapBytes();
 
+    boolean hasUdp();
+
     /** As {@link UdpSocket#bindForClient}, on any port. */
     Transport udpForClient(boolean knowsIpv6) throws IOException;
 }

@@ -2,13 +2,12 @@ package org.hollowmere.core.crypto;
 
 import static org.hollowmere.core.crypto.Crypto.KEY;
 import static org.hollowmere.core.crypto.Crypto.SIGNATURE;
-import org.hollowmere.core.crypto.Primitives.Function;
 import static org.hollowmere.core.crypto.Primitives.sized;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.hollowmere.core.crypto.Crypto.Signer;
+import org.hollowmere.core.crypto.Primitives.Function;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 

@@ -39,7 +39,8 @@ final class NativePrimitives implements Primitives {
                 .downcallHandle(
                         Sodium.function("crypto_pwhash"),
                         FunctionDescriptor.of(
-                                JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT));
+                                JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG,
+                                JAVA_INT));
     }
 
     private NativePrimitives() {}

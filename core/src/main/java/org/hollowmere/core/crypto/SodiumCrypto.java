@@ -1,6 +1,5 @@
 package org.hollowmere.core.crypto;
 
-import java.lang.foreign.MemorySegment;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 

@@ -32,7 +32,6 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.StreamNetwork;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
-import org.jspecify.annotations.Nullable;
 
 /** A client-only router inside this process. It has a new identity at each start, and never touches a disk. */
 public final class ClientRouter implements AutoCloseable {
@@ -95,11 +94,7 @@ public final class ClientRouter implements AutoCloseable {
     }
 
     private static ClientRouter start(
-            BootstrapOptions joining,
-            byte[] savedPeers,
-            WitnessStore witnesses,
-            Line line,
-            Harness harness)
+            BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses, Line line, Harness harness)
             throws Problem {
         byte[] earlierWitnesses = witnesses.load();
         Crypto crypto = new SodiumCrypto();

@@ -73,7 +73,8 @@ public final class Bridges {
             try {
                 if (!isProxyLine(line)) cards.add(BridgeCard.parse(line.toLowerCase(Locale.ROOT), crypto));
                 else if (proxy == null)
-                    proxy = WebSockets.linked().parseProxy(line.substring(PROXY.length()).strip());
+                    proxy = WebSockets.linked()
+                            .parseProxy(line.substring(PROXY.length()).strip());
                 else throw new Malformed("there can be only one proxy");
                 if (cards.size() > MAX_CARDS) throw new Malformed("there can be at most " + MAX_CARDS + " bridges");
             } catch (Malformed e) {
