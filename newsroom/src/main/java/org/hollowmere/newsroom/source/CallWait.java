@@ -31,7 +31,7 @@ final class CallWait {
 
     /** It notices stops for as long as the router runs. */
     static CallWait begin(RandomDelay delay, BooleanSupplier isRunning) {
-        var wait = new CallWait(delay, System::nanoTime);
+        var wait = new CallWait(delay, Platform.current()::nanoTime);
         var _ = Platform.current().start(() -> {
             try {
                 for (; isRunning.getAsBoolean(); Futures.sleep(LOOK_EVERY)) wait.left();
