@@ -64,7 +64,7 @@ def make_files_with_comments():
 
 
 def begin(page):
-    page.press("summary")
+    page.press("main summary")
     page.look("source-start")
     page.type("#invitation", invitation[:-3])
     page.press("main form button")
