@@ -200,7 +200,7 @@ final class StreamConnection
         bind(winner, found);
         winner.onChosen();
         // What is stuck on its way to one slot must not keep new streams from the others.
-        admission.close();
+        admission.closeAnswered();
         admission = openAccount(winner.peer(), true);
         if (closing) admission.onLastMessage();
         return this;
@@ -279,6 +279,12 @@ final class StreamConnection
     }
 
     @Override
+    public void checkPeer() {
+        if (streamSender != null) streamSender.checkPeer();
+        wake();
+    }
+
+    @Override
     public Receipt deliveredAs() {
         return deliveredAs;
     }
@@ -326,7 +332,11 @@ final class StreamConnection
         if (ended || !lookups.isPutOff()) return;
         boolean isOurs = invitation == null || invitation.readerSecret().equals(found.readerSecret());
         if (isOurs && found.version() > version) learn(found);
-        else context.streamTable().awaitLookup(this);
+        else awaitLookup();
+    }
+
+    private void awaitLookup() {
+        context.streamTable().awaitLookup(this, version);
     }
 
     boolean hasSession() {
@@ -400,6 +410,11 @@ final class StreamConnection
     @Override
     public boolean isUrgent() {
         return !sendBuffer.isEmpty() && admission.isRetried();
+    }
+
+    @Override
+    public boolean isPatient() {
+        return !sendBuffer.isEmpty();
     }
 
     @Override
@@ -495,7 +510,7 @@ final class StreamConnection
         admission.update(
                 sendBuffer.nextMessageBytes(),
                 unsent,
-                new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline()));
+                new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline(), opening > 0));
     }
 
     /**
@@ -547,8 +562,10 @@ final class StreamConnection
             deliveredAs = cloves.ack().kind();
         long acknowledged = sendBuffer.bytesAcknowledged();
         sender.onCloves(counter, cloves, fate);
-        if (after > before || sendBuffer.bytesAcknowledged() > acknowledged)
+        if (after > before || sendBuffer.bytesAcknowledged() > acknowledged) {
             context.admission().onArrived(peer);
+            countBacklog(); // Before the listener sends more, which would hide what has arrived.
+        }
         if (after > before) sender.onDelivered();
         if (!ended && (after > before || fate == Fate.NEW)) place.onUsed();
         if (cloves.renewal() != null) onRenewal(sender, cloves.renewal());
@@ -650,7 +667,7 @@ final class StreamConnection
         if (streamSender != null) streamSender.advance();
         if (streamSender == null ? race == null && !sendBuffer.isEmpty() : streamSender.wantsLookup()) {
             lookups.ask(peer, version, !sendBuffer.isEmpty(), streamSender != null && streamSender.owesLeases(), this);
-            if (lookups.isPutOff()) context.streamTable().awaitLookup(this);
+            if (lookups.isPutOff()) awaitLookup();
         }
         if (streamSender != null && streamSender.takeRecheck()) {
             lookups.askNow(peer, streamSender.isBarred() ? version : NO_VERSION, this);
@@ -669,7 +686,7 @@ final class StreamConnection
                     return;
                 }
                 long seq = receiveBuffer.handedOver();
-                receiveBuffer.onHandedOver();
+                receiveBuffer.onHandedOver(env.now());
                 knownToListener = true;
                 context.listener().onMessage(this, seq, frame.message(), env.now() + left);
             }

@@ -69,7 +69,7 @@ public final class Admission {
         private final Runnable offerRoom;
         private final Runnable refuse;
         private Lane lane = Lane.CONVERSATIONS;
-        private Backlog.Part part = new Backlog.Part(0, 0, 0);
+        private Backlog.Part part = Backlog.Part.NONE;
         private int unsent;
         private boolean started;
         private boolean hadTurn;
@@ -144,6 +144,10 @@ public final class Admission {
 
         /** The stream now has so much to send, and goes on with a message of that size. */
         public void update(int messageBytes, int unsentBytes, Backlog.Part next) {
+            update(messageBytes, unsentBytes, next, part.cost() - next.cost());
+        }
+
+        private void update(int messageBytes, int unsentBytes, Backlog.Part next, int arrived) {
             if (conversations.inTransit() == 0) arrivedAt = timers.now();
             boolean moved = next.inTransit() != part.inTransit();
             backlog(lane).remove(peer, part);
@@ -152,11 +156,18 @@ public final class Admission {
             if (unsent > 0) lane = laneFor(messageBytes);
             part = next;
             backlog(lane).add(peer, part);
+            if (moved) allowances.onChange(peer, costTo(peer), arrived);
             if (moved && mayGoOn && lane == Lane.CONVERSATIONS) talking.put(peer, this);
         }
 
+        /** One of the peer's several routers has answered, and the stream goes on under another account. */
+        public void closeAnswered() {
+            update(0, 0, Backlog.Part.NONE, Math.min(part.cost(), Backlog.OPENING_COST));
+            close();
+        }
+
         public void close() {
-            update(0, 0, new Backlog.Part(0, 0, 0));
+            update(0, 0, Backlog.Part.NONE, 0);
             waiting.remove(this);
             if (equals(nextTransfer)) nextTransfer = null;
             onLastMessage();
@@ -171,6 +182,7 @@ public final class Admission {
             if (!fits(forPeer, toPeer, AHEAD_MILLIS) || !fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)) {
                 return Bottleneck.PEER;
             }
+            if (!allowances.admits(peer, conversations.costTo(peer), messageBytes)) return Bottleneck.PEER;
             if (beyondATurn == 0 && isReservationFree()) return null;
             return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
         }
@@ -185,8 +197,10 @@ public final class Admission {
                     (double) conversations.queued(),
                     conversations.peersQueued() * (double) (forPeer + SendScheduler.QUANTUM));
             if (rate == 0 && ahead + beyondATurn == 0) return true;
-            if (!scheduler.areQueuesReported()) return fits(ahead + beyondATurn / 2.0, rate, WAIT_FOR_LINE_MILLIS);
-            return fits(ahead, scheduler.measuredPerSecond(Lane.CONVERSATIONS), WAIT_MILLIS)
+            double known = scheduler.knownPerSecond(Lane.CONVERSATIONS);
+            if (!scheduler.areQueuesReported())
+                return fits(ahead + beyondATurn / 2.0, Math.min(rate, known), WAIT_FOR_LINE_MILLIS);
+            return fits(ahead, known, WAIT_MILLIS)
                     && fitsBefore(
                             conversations.firstDeadline(deadline) - WAIT_MILLIS,
                             conversations.queued() + beyondATurn,
@@ -210,13 +224,18 @@ public final class Admission {
             double toPeer = scheduler.bytesPerSecondTo(peer);
             if (!fits(unsent, toPeer, AHEAD_MILLIS)
                     || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
-            double rate = scheduler.bytesPerSecond(Lane.TRANSFERS);
+            long placeKeptUntil = timers.now() + AHEAD_MILLIS / 2;
+            if (!allowances.admitsInTurn(peer, costTo(peer), messageBytes, this, placeKeptUntil))
+                return Bottleneck.PEER;
+            double rate = Math.min(scheduler.bytesPerSecond(Lane.TRANSFERS), scheduler.mostPerSecond());
             boolean isOthersTurn = timers.now() < nextTransferUntil && !equals(nextTransfer);
             if (isOthersTurn || !fits(unsent, rate, AHEAD_MILLIS)) return scheduler.ownBottleneck();
-            if (fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, rate)) return null;
+            // A message that would be alone finds out what an idle line carries.
+            double known = transfers.queued() == 0 ? rate : Math.min(rate, scheduler.knownPerSecond(Lane.TRANSFERS));
+            if (fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, known)) return null;
             if (unsent == 0 && fitsBefore(deadline, 0, messageBytes, rate)) {
                 nextTransfer = this;
-                nextTransferUntil = timers.now() + AHEAD_MILLIS / 2;
+                nextTransferUntil = placeKeptUntil;
             }
             return scheduler.ownBottleneck();
         }
@@ -232,6 +251,7 @@ public final class Admission {
     private final SendScheduler scheduler;
     private final StarvationGuard starvation;
     private final OverloadBreaker breaker;
+    private final PeerAllowances allowances;
     private final Timer review;
     private final Backlog conversations = new Backlog();
     private final Backlog transfers = new Backlog();
@@ -261,6 +281,7 @@ public final class Admission {
         this.manyPagesAt = timers.now();
         this.starvation = new StarvationGuard(timers);
         this.breaker = new OverloadBreaker(timers, scheduler::areRoutersOverloaded);
+        this.allowances = new PeerAllowances(timers, scheduler::firstBytesToPeer);
         this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
     }
@@ -338,6 +359,10 @@ public final class Admission {
         return messageBytes > SendScheduler.QUANTUM && messageBytes <= TRANSFER_BYTES;
     }
 
+    private long costTo(Address peer) {
+        return conversations.costTo(peer) + transfers.costTo(peer);
+    }
+
     private Backlog backlog(Lane lane) {
         return lane == Lane.TRANSFERS ? transfers : conversations;
     }
@@ -352,13 +377,15 @@ public final class Admission {
         var inOrder = new ArrayList<>(drains ? waiting : waiting.reversed());
         Map<Address, Long> byPeer = waiting.stream().collect(groupingBy(account -> account.peer, counting()));
         inOrder.sort(Comparator.comparingLong(account -> byPeer.getOrDefault(account.peer, 0L)));
-        for (Account account : inOrder) {
-            account.askedAgain = false;
-            account.offerRoom.run();
-            // One that something else holds back now is called back by that.
-            if (!account.askedAgain) waiting.remove(account);
-            else if (!account.started && account.waitingSince <= timers.now() - REFUSE_AFTER_MILLIS)
-                account.refuse.run();
-        }
+        Slices.visit(timers, inOrder, this::review);
+    }
+
+    private void review(Account account) {
+        if (!waiting.contains(account)) return;
+        account.askedAgain = false;
+        account.offerRoom.run();
+        // One that something else holds back now is called back by that.
+        if (!account.askedAgain) waiting.remove(account);
+        else if (!account.started && account.waitingSince <= timers.now() - REFUSE_AFTER_MILLIS) account.refuse.run();
     }
 }
