@@ -257,7 +257,7 @@ def finish_upload(phrase, files):
         page.wait(lambda: not page.find("#problem").is_displayed() and "One moment" not in page.text())
         others_watch_the_upload(page)
         page.expect("Two of the newsroom’s servers have confirmed it")
-        assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.bin \(9.0 MB\)", page.text()), page.text()
+        assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.bin \(9.0 MB, not cleaned\)", page.text()), page.text()
         assert "You began to send" not in page.text()
         page.look("source-receipt")
         page.quit()
