@@ -44,10 +44,14 @@ function show(html) {
 }
 
 // A phone stops a tab when its screen locks, and so would never end a wait or a long upload.
-async function keepAwakeIfBusy() {
-  const busy = inFrame("#call, #progress:not([hidden])");
-  if (busy && (!wakeLock || wakeLock.released)) wakeLock = await navigator.wakeLock?.request("screen").catch(() => {});
-  else if (!busy) wakeLock?.release();
+// It waits for nothing, since a browser may take its time over a wake lock.
+function keepAwakeIfBusy() {
+  const busy = inFrame("#call, #progress:not([hidden])") && !document.hidden;
+  if (busy) wakeLock ??= navigator.wakeLock?.request("screen").catch(() => {});
+  else {
+    wakeLock?.then((lock) => lock?.release());
+    wakeLock = undefined;
+  }
 }
 
 function request(address, options) {
@@ -101,6 +105,7 @@ function start() {
   // A frame that is showing has its own way to say that the program has ended, and to keep what was typed.
   server = startServer({ ...network, invitation: takeInvitation() }, () => frame || fail());
   addEventListener("beforeunload", (event) => { if (inFrame("#call") || inFrame("#text")?.value) event.preventDefault(); });
+  document.addEventListener("visibilitychange", keepAwakeIfBusy);
   addEventListener("pagehide", () => {
     server.stop();
     fail();
