@@ -7,6 +7,11 @@ public interface Connection {
     String UNREACHABLE = "it cannot be reached, or refuses connections";
     String IMPOSTOR = "what answered is not the bridge that the card names";
 
+    String FULL = "it is full";
+
+    /** The status of a Close frame that means {@link #FULL}: "try again later". */
+    int FULL_STATUS = 1013;
+
     /** The longest message. */
     int MAX_BYTES = BridgeRecord.MAX_SIZE;
 
@@ -24,4 +29,9 @@ public interface Connection {
     boolean isWritable();
 
     void close();
+
+    /** For a bridge. The other end is told why. */
+    default void closeAsFull() {
+        close();
+    }
 }

@@ -10,7 +10,7 @@ import org.teavm.jso.JSFunctor;
 import org.teavm.jso.JSObject;
 import org.teavm.jso.typedarrays.Int8Array;
 
-/** One of the browser's WebSockets. It does not tell a page why one has failed. */
+/** One of the browser's WebSockets. It does not tell a page why one could not be opened. */
 final class TabConnection implements Connection {
     private static final int BACKLOG_BYTES = 64 << 10;
 
@@ -21,7 +21,7 @@ final class TabConnection implements Connection {
 
     @JSFunctor
     interface OnClosed extends JSObject {
-        void run();
+        void accept(int status);
     }
 
     private final JSObject socket;
@@ -35,8 +35,12 @@ final class TabConnection implements Connection {
             byte[] bytes = message.copyToJavaArray();
             thread.execute(() -> receive(bytes));
         };
-        socket =
-                connect(url, Base32.encode(hello), MAX_BYTES, onMessage, () -> thread.execute(() -> fail(UNREACHABLE)));
+        socket = connect(
+                url,
+                Base32.encode(hello),
+                MAX_BYTES,
+                onMessage,
+                status -> thread.execute(() -> fail(status == FULL_STATUS ? FULL : UNREACHABLE)));
     }
 
     @Override
