@@ -52,7 +52,7 @@ The choice is an inheritable thread-local, because the demo serves a source and 
 ## What is left
 
 1. **Nobody else has tried to make it leak or lie**, and no real phone, Safari or Tor Browser has run it. Stretching a phrase takes about 400 MiB, which a phone may refuse.
-2. **`sdk/` has no router for web applications.** The prototype's `Messages` class is the start: a second `main` for `web/build`, whose receipts must wait for the application's ack.
+2. `sdk/web` has throwaway addresses and plain messages only: no lasting keys, drops or kinds of receipt, and no fault test.
 3. The page does not show what a picture's metadata said, or search text files for those names. That needs an EXIF reader that TeaVM can compile.
 4. The cleaner's findings and most of its verdicts are not translated. Neither are the causes in errors about cards and invitations, which are English in the code.
 5. The packages do not have the page, so `web` needs a checkout. No hash has been published, since there is no release or public network. A newsroom's tips page does not link to a web page.
