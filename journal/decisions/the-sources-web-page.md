@@ -24,6 +24,7 @@ The modules were not split into client and host halves. `Compile` instead refuse
 | TeaVM's | effect | cure |
 | --- | --- | --- |
 | `InputStream.readNBytes(b, off, len)` never returns unless the stream ends | Attaching any file hung the tab. The journey found this one | a backport |
+| A monitor that is handed on forgets every other waiting thread | Send hung in two of three journeys in Firefox, both under load, where requests wait longest for the draft. A wake lock was the wrong first guess | `MonitorPatch` |
 | Regular expressions lack `\R` and `\x{…}` | An exception at first use | first patched, then as below |
 | A negated class inside a class is wrong | 1,065 of 1,500 file names came out as underscores | the browser's engine |
 | `\p{…}` is wrong beyond the BMP | 58 of 1,500 phrases were counted differently | the same |

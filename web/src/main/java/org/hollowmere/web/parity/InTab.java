@@ -12,10 +12,16 @@ public final class InTab {
     public static void main(String[] arguments) {
         Inbox.serve(request -> {
             Map<String, Object> reports = Map.of(
-                    "network", reportOf("network", () -> new NetworkParity().run()),
-                    "text", reportOf("text", TextParity::run),
-                    "tip", reportOf("tip", () -> replay("tip")),
-                    "replies", reportOf("replies", () -> replay("replies")));
+                    "monitors",
+                    reportOf("monitors", MonitorParity::run),
+                    "network",
+                    reportOf("network", () -> new NetworkParity().run()),
+                    "text",
+                    reportOf("text", TextParity::run),
+                    "tip",
+                    reportOf("tip", () -> replay("tip")),
+                    "replies",
+                    reportOf("replies", () -> replay("replies")));
             Inbox.post(Fields.of(Map.of("id", request.number("id"), "status", 200, "json", reports)));
         });
     }

@@ -12,7 +12,7 @@ import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.store.rpc.RpcTransport;
 
 /**
- * Prints the JVM's report of {@code network} or {@code text}. {@code tip TESTNET FILE} and {@code replies TESTNET FILE}
+ * Prints the JVM's report of {@code network}, {@code monitors} or {@code text}. {@code tip TESTNET FILE} and {@code replies TESTNET FILE}
  * visit that network's newsroom, and also write the transcript.
  */
 public final class OnJvm {
@@ -22,6 +22,7 @@ public final class OnJvm {
         System.out.print(
                 switch (arguments[0]) {
                     case "network" -> new NetworkParity().run();
+                    case "monitors" -> MonitorParity.run();
                     case "text" -> TextParity.run();
                     default -> record(arguments[0], Path.of(arguments[1]), Path.of(arguments[2]));
                 });
