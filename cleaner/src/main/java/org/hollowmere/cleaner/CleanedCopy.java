@@ -12,6 +12,9 @@ public interface CleanedCopy extends Attachment {
 
     String ending();
 
+    /** It has turned out to have a name that was removed from another file. */
+    void onNameFound();
+
     /** Frees it. */
     void close();
 }

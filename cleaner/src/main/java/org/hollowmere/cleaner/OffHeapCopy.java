@@ -16,7 +16,7 @@ final class OffHeapCopy implements CleanedCopy {
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
     private final String ending;
-    private final Treatment treatment;
+    private volatile Treatment treatment;
 
     OffHeapCopy(Report.Listed listed, Verdict verdict) {
         bytes = arena.allocate(listed.length());
@@ -38,6 +38,11 @@ final class OffHeapCopy implements CleanedCopy {
     public synchronized byte[] read(long offset, int count) throws IOException {
         if (!arena.scope().isAlive()) throw new IOException("the file is no longer attached");
         return bytes.asSlice(offset, count).toArray(ValueLayout.JAVA_BYTE);
+    }
+
+    @Override
+    public void onNameFound() {
+        treatment = Treatment.PARTLY_CLEANED;
     }
 
     @Override

@@ -54,6 +54,11 @@ public final class TabScreener implements Screener {
         }
 
         @Override
+        public void onNameFound() {
+            throw new AssertionError("pixels are never searched for names");
+        }
+
+        @Override
         public void close() {}
     }
 

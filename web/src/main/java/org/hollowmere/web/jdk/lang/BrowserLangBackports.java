@@ -60,12 +60,13 @@ public final class BrowserLangBackports {
     }
 
     @Backport
+    @SuppressWarnings("JavaDurationGetSecondsToToSeconds") // This is that method.
     public static long toSeconds(Duration duration) {
         return duration.getSeconds();
     }
 
     @Backport
     public static int toSecondsPart(Duration duration) {
-        return (int) (duration.getSeconds() % 60);
+        return (int) (toSeconds(duration) % 60);
     }
 }
