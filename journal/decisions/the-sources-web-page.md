@@ -50,6 +50,11 @@ A copy is compared with its original at 64 by 64 pixels, and a canvas that does 
 
 The choice is an inheritable thread-local, because the demo serves a source and a journalist from one process. The tips page has all seven in one file, switched by `:target`, so it still needs no script.
 
+## Large bridges
+
+Each hello scanned every session three times, so `SessionTable` indexes them. A browser is not shown an HTTP refusal, so a full bridge upgrades and closes with 1013.
+The default stays 256: at six of nginx's connections each, 5,000 users would take down an ordinary site. The guide has the figures. They are for 4,800, since the machine allowed a process 20,000 open files, and each user takes four.
+
 ## What is left
 
 1. **Nobody else has tried to make it leak or lie**, and no real phone, Safari or Tor Browser has run it. Stretching a phrase takes about 400 MiB, which a phone may refuse.
@@ -58,4 +63,7 @@ The choice is an inheritable thread-local, because the demo serves a source and 
 4. The cleaner's findings and most of its verdicts are not translated. Neither are the causes in errors about cards and invitations, which are English in the code.
 5. The packages do not have the page, so `web` needs a checkout. No hash has been published, since there is no release or public network. A newsroom's tips page does not link to a web page.
 6. A reply's file is held in memory until it is whole, and then saved.
-7. A screen reader has not been tried. The pages are the program's, inside a frame with a title.
+7. A large bridge has been measured once, with the JVM's clients, and not behind nginx or against real relays, whose limits for one subnet will bind first.
+8. After a minute's freeze in mid-upload, with a bridge and a host killed, the page said that the message may have arrived, and a second Send finished it. It would be kinder to go on.
+9. `web/check public` is not in `./check`. Its first test was corrected after its one run (the gap is 10:30), and has not run since. The demo's offer of the page has no test.
+10. A screen reader has not been tried. The pages are the program's, inside a frame with a title.
