@@ -24,7 +24,7 @@ The modules were not split into client and host halves. `Compile` instead refuse
 | TeaVM's | effect | cure |
 | --- | --- | --- |
 | `InputStream.readNBytes(b, off, len)` never returns unless the stream ends | Attaching any file hung the tab. The journey found this one | a backport |
-| A monitor that is handed on forgets every other waiting thread | Send hung in two of three journeys in Firefox, both under load, where requests wait longest for the draft. A wake lock was the wrong first guess | `MonitorPatch` |
+| A monitor that is handed on forgets every other waiting thread | Found by reading, while looking for a stall in Firefox, and shown by `MonitorParity`. It is not known to have caused any of those stalls | `MonitorPatch` |
 | Regular expressions lack `\R` and `\x{…}` | An exception at first use | first patched, then as below |
 | A negated class inside a class is wrong | 1,065 of 1,500 file names came out as underscores | the browser's engine |
 | `\p{…}` is wrong beyond the BMP | 58 of 1,500 phrases were counted differently | the same |
@@ -55,7 +55,14 @@ The choice is an inheritable thread-local, because the demo serves a source and 
 Each hello scanned every session three times, so `SessionTable` indexes them. A browser is not shown an HTTP refusal, so a full bridge upgrades and closes with 1013.
 The default stays 256: at six of nginx's connections each, 5,000 users would take down an ordinary site. The guide has the figures. They are for 4,800, since the machine allowed a process 20,000 open files, and each user takes four.
 
+## Stalls in Firefox
+
+Four journeys in Firefox waited in vain for a receipt. A wake lock was the first guess, and concurrent requests for one all settled, so that was wrong. Two stalls came right after a download. The one that left a record showed that Send had never been pressed, probably because the downloads panel takes the keyboard. With the panel off, that test has passed in the one run that reached it.
+The other two were in a Send with files, and that is [an open bug](../bugs/send-stalls-in-firefox.md).
+
 ## What is left
+
+First that bug. Then:
 
 1. **Nobody else has tried to make it leak or lie**, and no real phone, Safari or Tor Browser has run it. Stretching a phrase takes about 400 MiB, which a phone may refuse.
 2. `sdk/web` has throwaway addresses and plain messages only: no lasting keys, drops or kinds of receipt, and no fault test.
