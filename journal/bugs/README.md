@@ -4,35 +4,24 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [A mail file can keep an acknowledged message's text in its resend](acked-text-stays-in-the-file.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
+- [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
-- [A letter that stayed only for a repeat leaves a false `gap` when it expires](false-gap-after-acked-letter.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
-- [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
+- [An acknowledged answer comes again if another router uses its label in the same moment](label-reused-during-its-ack.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
-- [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
-- [A few stories of hosted mail show an acknowledged message again](letter-comes-again-at-full-hosts.md)
-- [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
-- [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
-- [A failed letter that only one host had room for can come again after its ack](lone-letter-escapes-its-ack.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
-- [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
 - [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
-- [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
+- [Home relays fill up while a range of servers stands idle](one-hosting-range.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
-- [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
@@ -44,7 +33,6 @@ Written by `scripts/journal-index`.
 - [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
-- [Several streams to one slow reader can still have accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
@@ -59,6 +47,8 @@ Written by `scripts/journal-index`.
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
 - [Readers can be warned of a loss that did not happen](power-cut-counts-as-a-break.md)
+- [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
+- [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
@@ -74,6 +64,7 @@ Written by `scripts/journal-index`.
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
 - [A very long pipeline to a slow reader is refused sooner](long-burst-is-now-refused.md)
 - [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
+- [A failed message can appear late if the hosts could not take a closing](no-room-for-a-closing.md)
 - [A stolen key or disk opens what was kept under it](stolen-keys-open-old-mail.md)
 
 ## Fixed
@@ -96,6 +87,7 @@ Written by `scripts/journal-index`.
 - [An ack under a reader's label was ignored if only another router had shown the message](ack-under-readers-label-is-ignored.md)
 - [The key of an acknowledged message was forgotten while its letter had others left](acked-key-forgotten-after-restart.md)
 - [Mail that was acknowledged at another router was shown from the cache](acked-mail-shown-from-cache.md)
+- [A mail file can keep an acknowledged message's text in its resend](acked-text-stays-in-the-file.md)
 - [After an interrupted move, an acknowledged message's resend was shown with no data](acked-tip-comes-again-empty.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
 - [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
@@ -147,6 +139,7 @@ Written by `scripts/journal-index`.
 - [A burst of connections to one name was told that the router was not ready](burst-to-a-name-is-not-ready.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
+- [A site whose line was full did not notice a dead visitor](busy-site-misses-a-dead-visitor.md)
 - [A key that had been started could be cancelled](cancel-after-start-lifts-the-guard.md)
 - [Cancelling a key of bac96f4a made its seat look vacant](cancel-forgets-healthy-host.md)
 - [A web page's 105 became 10 to the 5th, and the reverse](cancelled-superscript-changes-a-number.md)
@@ -159,6 +152,7 @@ Written by `scripts/journal-index`.
 - [Contact cards saw every restart, and an outage showed a router to most relays](cards-and-new-guards-see-restarts.md)
 - [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
 - [Cells behind a picture left without a question](cells-behind-a-picture.md)
+- [A chain of Opus streams kept its tags](chained-opus-keeps-its-tags.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
 - [The chat's history was not encrypted](chat-is-not-encrypted.md)
 - [The chat said that the hosts keep a file whose first parts it had erased there](chat-says-hosts-keep-an-erased-file.md)
@@ -188,6 +182,7 @@ Written by `scripts/journal-index`.
 - [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
 - [After a restore, a discarded message was called received](copied-history-gives-false-receipt.md)
 - [Copies of mail could take the room that acknowledging it needs](copies-take-the-room-for-acks.md)
+- [A copy with another file's author in it was marked "cleaned"](copy-with-a-name-is-marked-cleaned.md)
 - [Text behind a picture leaves without a question](covered-text-is-not-found.md)
 - [Short messages overdrew a reader's credit by far more than 2 MiB](credit-overrun-by-short-messages.md)
 - [A cropped picture in an OpenDocument file showed another piece after cleaning](cropped-picture-moves.md)
@@ -218,6 +213,7 @@ Written by `scripts/journal-index`.
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
+- [A dead peer with many streams held up the whole router](dead-peer-stalls-the-router.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
 - [A dead slot that owed only receipts kept a sender from the live one](dead-slot-blocks-the-live-one.md)
 - [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
@@ -251,6 +247,7 @@ Written by `scripts/journal-index`.
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
 - [`/file` did not find a file that was dragged onto the terminal](dragged-file-is-not-found.md)
+- [A file that is dragged onto the chat without `/file` has its path sent](dragged-path-is-sent-as-a-text.md)
 - [A replaced host said "erase its disk" while it had the only copy of a tip's files](drained-host-has-the-only-files.md)
 - [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
 - [After a loss of several letters, a drop's stream was shown out of order](drop-is-reordered-after-a-loss.md)
@@ -289,6 +286,7 @@ Written by `scripts/journal-index`.
 - [`publish` blamed the steps of a move for a roster that had expired](expired-roster-blamed-on-its-steps.md)
 - [An erased tip came back under one wrong clock](expired-tip-comes-back.md)
 - [`keys export` in a script writes the key unencrypted, in silence](export-writes-a-bare-key.md)
+- [A fading gradient in a PDF may arrive in another colour](fading-gradient-changes-colour.md)
 - [A backup that failed replaced a damaged key chain, and nobody was told](failed-backup-hides-new-chain.md)
 - [A backup that failed left a copy of the desk](failed-backup-leaves-draft.md)
 - [A failed `keys export` left an empty file, which blocked the next try](failed-export-blocks-retry.md)
@@ -305,6 +303,7 @@ Written by `scripts/journal-index`.
 - [Sources were told untrue things about what the hosts had](false-absence.md)
 - [One floodfill could silence the alarm for stolen keys](false-claim-hides-a-thief.md)
 - [A letter after a long suspend was shown with a gap that was none](false-gap-after-a-suspend.md)
+- [A letter that stayed only for a repeat leaves a false `gap` when it expires](false-gap-after-acked-letter.md)
 - [A desk is warned of a loss that did not happen](false-loss-dated-in-the-future.md)
 - [`not_found` for an address that was online](false-not-found.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
@@ -349,6 +348,7 @@ Written by `scripts/journal-index`.
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
 - [A token that a full disk had refused was never saved](full-disk-forgets-a-hosted-mailbox.md)
 - [Acknowledged mail came again while the hosts could write nothing](full-disk-hides-a-tombstone.md)
+- [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
 - [Full hosts refused the release that would have made room](full-disks-refuse-the-release.md)
 - [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
 - [A full host never copied a removal, and went on admitting that journalist](full-host-misses-a-removal.md)
@@ -363,6 +363,7 @@ Written by `scripts/journal-index`.
 - [The chat did not tell of a lost message if the next post was discarded](gap-is-dropped-with-its-post.md)
 - [A gap was not told if only a repeat followed it](gap-is-lost-behind-a-repeat.md)
 - [Garbage filled the larger heap](garbage-fills-heap.md)
+- [A grey JPEG kept its colour profile](grey-jpeg-keeps-its-profile.md)
 - [A grey scan with an RGB profile arrived garbled](grey-scan-arrives-garbled.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
 - [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
@@ -376,6 +377,7 @@ Written by `scripts/journal-index`.
 - [One visitor could close a site, and a site could hold its visitor](half-closed-streams.md)
 - [A half-closed upload to a slow but steady reader was reset after five minutes](half-closed-upload-reset.md)
 - [A mailbox that looked at its backup while that was being copied stayed offline](half-copied-mailbox-stays-offline.md)
+- [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
 - [Handshakes had bounds for each destination, and none for the router](handshake-memory.md)
 - [An application that died under back-pressure kept its name](hang-up-under-back-pressure.md)
 - [A source is told that nothing is stored while the hosts keep their tip](held-tip-called-gone.md)
@@ -427,6 +429,7 @@ Written by `scripts/journal-index`.
 - [A kill right after a salvage left the old database in free blocks](kill-leaves-replaced-database.md)
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
+- [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
 - [A call that had been held back was sent when a dead relay's ban lapsed](lapsed-ban-frees-a-call.md)
 - [A large mailbox with one copy refused mail until its file had been checked](large-file-refuses-mail-at-its-start.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
@@ -434,6 +437,7 @@ Written by `scripts/journal-index`.
 - [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
 - [Under a lasting overload, messages timed out and were not refused](lasting-overload.md)
 - [A late ack at one router erased the next answer of another router's reader](late-ack-erases-twins-next-answer.md)
+- [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
 - [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
 - [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
 - [A mailbox showed a message that it had stored too late, if the undo failed](late-batch-outlives-an-error.md)
@@ -450,7 +454,10 @@ Written by `scripts/journal-index`.
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [Someone who had left a group went on getting its messages](leaver-stays-in-the-group.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
+- [A few stories of hosted mail show an acknowledged message again](letter-comes-again-at-full-hosts.md)
+- [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
 - [A desk dated a break wrongly, after a liar had delayed its warning](liar-delays-a-warning.md)
+- [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
 - [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
@@ -462,6 +469,7 @@ Written by `scripts/journal-index`.
 - [`localhost` meant only 127.0.0.1, and SAM refused good clients](localhost-was-only-ipv4.md)
 - [A short lock on the mail file ended a reader that was connecting](locked-mail-ends-its-reader.md)
 - [A host whose disk named only itself was believed at once, and yet said that it had not caught up](lone-host.md)
+- [A failed letter that only one host had room for can come again after its ack](lone-letter-escapes-its-ack.md)
 - [A stream with much to send timed out while new ones got through](long-message-lags-new-streams.md)
 - [Shorter messages could keep a long one waiting until it was refused](long-message-passed-for-ever.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
@@ -499,6 +507,7 @@ Written by `scripts/journal-index`.
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
 - [A router that was running did not load the keys that a move brought](moved-keys-are-not-loaded.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
+- [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
 - [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
@@ -520,6 +529,7 @@ Written by `scripts/journal-index`.
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
 - [The comparison with LibreOffice failed on a busy machine](office-check-counts-pages-too-early.md)
+- [Writing to thousands of offline addresses failed the messages to online ones](offline-addresses-starve-live-ones.md)
 - [An old ack erased a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
 - [A message to a slot failed with `timeout` before it was sent](old-doubt-fails-a-message-unsent.md)
@@ -552,6 +562,7 @@ Written by `scripts/journal-index`.
 - [An open behind a deletion was not told in time that the hosts are down](open-waits-behind-a-deletion.md)
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
 - [New checks held back or questioned four harmless kinds of file](ordinary-files-now-refused.md)
+- [Ordinary scans were held back for a harmless complaint](ordinary-scan-is-held-back.md)
 - [A picture in the unseen branch of a Word field appeared in the copy](other-branch-shows-its-picture.md)
 - [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
@@ -570,6 +581,7 @@ Written by `scripts/journal-index`.
 - [The pages left people stuck, or told them the wrong thing](pages-left-people-stuck.md)
 - [The pages lost typed text, and kept what was no longer true](pages-lose-typed-text.md)
 - [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
+- [Parallel uploads on a narrow line were all accepted, and all timed out](parallel-uploads-all-time-out.md)
 - [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
 - [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
 - [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)
@@ -582,6 +594,8 @@ Written by `scripts/journal-index`.
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
 - [A photographed page was enlarged eight times](photographed-page-swells.md)
 - [A source could send their phrase as a message, unwarned](phrase-is-sent-as-a-message.md)
+- [A phrase is sent if it has no spaces, or comes from a Turkish keyboard](phrase-passes-in-other-spellings.md)
+- [Some pictures arrived in other tones](picture-arrives-in-other-tones.md)
 - [`ping` failed while every slot stood aside](ping-fails-while-a-server-is-down.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
@@ -590,6 +604,7 @@ Written by `scripts/journal-index`.
 - [A cleaned page split a figure, and ordinary pages were held back](plain-pages-are-refused-or-changed.md)
 - [A PNG with a negative length kept its cleaner busy for half an hour](png-chunk-of-no-bytes.md)
 - [One host could make a desk erase prekeys that tips still needed](prekeys-erased-on-one-hosts-word.md)
+- [Print in a PDF's picture still blurred if it was light, or only one line](print-in-a-picture-blurs.md)
 - [Mail was erased before its printed copy was on the disk](printed-mail-not-synced.md)
 - [A router answered a private address](private-address-answered.md)
 - [A new network promoted too many floodfills](promotion-draws-twice.md)
@@ -622,6 +637,7 @@ Written by `scripts/journal-index`.
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [A backup that the hosts refused took a mailbox away from them](refused-backup-unhosts-mailbox.md)
+- [systemd restarts a bridge whose settings were refused](refused-bridge-is-restarted.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
 - [A reader that came during a refused deletion was not shown the oldest mail](refused-delete-hides-mail.md)
 - [Mail that a refused move had copied came back after its mailbox was deleted](refused-move-leaves-mail-at-hosts.md)
@@ -852,6 +868,7 @@ Written by `scripts/journal-index`.
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
 - [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
 - [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
+- [Several streams to one slow reader had accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [Two stories fail the newsroom's search](two-stories-fail-the-search.md)
 - [A send that was never accepted was answered with `timeout`](unaccepted-send-timed-out.md)
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
@@ -871,6 +888,7 @@ Written by `scripts/journal-index`.
 - [A key that was never started ousted a healthy host](unused-replacement-key.md)
 - [A member who had left and come back was dropped by the upgrade](upgrade-drops-a-returned-member.md)
 - [No plan upgraded a released newsroom under kills](upgrade-had-no-plan.md)
+- [An upgraded desk never opened a tip that was too new for it before](upgraded-desk-never-opens-a-newer-tip.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
 - [A variable that a formula spelt in other capitals was dropped](variable-in-other-case-is-dropped.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)

@@ -1,6 +1,7 @@
 package org.hollowmere.client;
 
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What an event's line says besides the {@link Event}, whose records cannot grow without breaking record patterns. */
@@ -9,6 +10,7 @@ record EventDetails(
         String as,
         @Nullable Instant until,
         @Nullable String replyTo,
+        @Nullable String answers,
         @Nullable String reader,
         boolean gap) {
     static EventDetails of(Fields line) {
@@ -17,7 +19,12 @@ record EventDetails(
                 line.all().get("as") instanceof String as ? as : "acknowledged",
                 line.all().get("until") instanceof Long until ? Instant.ofEpochMilli(until) : null,
                 line.all().get("reply_to") instanceof String drop ? drop : null,
+                Objects.toString(line.all().get("answers"), null),
                 line.all().get("reader") instanceof String reader ? reader : null,
                 line.flag("gap"));
+    }
+
+    boolean addsToMessage() {
+        return replyTo != null || answers != null || reader != null || gap;
     }
 }

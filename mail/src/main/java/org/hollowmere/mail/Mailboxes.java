@@ -15,12 +15,14 @@ import java.util.function.Consumer;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.mail.MailFiles.Plan;
+import org.hollowmere.mail.box.FileMail;
+import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.Storage;
-import org.hollowmere.mail.box.StorageFailure;
-import org.hollowmere.mail.box.StorageFailure.Kind;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.send.Callers;
+import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
@@ -291,8 +293,8 @@ public final class Mailboxes {
         Plan plan = mailbox.plan();
         Token token = plan.token();
         Callable<MailStore> loading = () -> {
-            Storage storage = token == null || caller == null
-                    ? files.openOneCopy(plan)
+            MailStorage storage = token == null || caller == null
+                    ? new FileMail(files.openOneCopy(plan), OldRecords::upgradeFile)
                     : files.openHosted(plan, token, caller.network(), caller.hangUp());
             var store = new MailStore(storage);
             openStores.add(store);
@@ -341,8 +343,8 @@ public final class Mailboxes {
         long time = loop.clock().now();
         LastWork erase = store -> {
             store.setDropOpen(false);
-            if (!store.isEmpty()) throw new NotEmpty(); // A batch may have been stored since the first look.
-            store.eraseLeftovers(time);
+            if (!store.isEmpty(time)) throw new NotEmpty(); // A batch may have been stored since the first look.
+            store.eraseLeftovers();
             store.close();
             files.delete(name);
         };

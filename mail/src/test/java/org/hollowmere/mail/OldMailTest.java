@@ -21,9 +21,9 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Shown;
-import org.hollowmere.mail.box.StorageFailure;
 import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.mail.box.StreamLabels;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.upgrade.OldMail;
 import org.hollowmere.mail.upgrade.OldMailSalvage;
 import org.hollowmere.node.sqlite.RollbackJournal;
@@ -76,7 +76,7 @@ class OldMailTest {
             boolean storedLabelsAsText =
                     List.of("cc99feb", "15ca741", "557cbaf4").contains(release);
             assertThat(shown.getLast().label()).isEqualTo(storedLabelsAsText ? "7" : 7L);
-            assertThat(store.readersLabels(9)).containsExactlyInAnyOrder("question", "7");
+            assertThat(Mail.readersLabels(store)).containsExactlyInAnyOrder("question", "7");
         }
         try (var left = Files.list(file.resolveSibling(""))) {
             assertThat(left.map(it -> it.getFileName().toString()))
@@ -233,7 +233,7 @@ class OldMailTest {
         }
         var files = new MailFiles(data, Mail.QUOTA);
 
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = Mail.open(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
             assertThat(Mail.texts(store))
                     .containsSubsequence("first", "", "answer to question", "answer to 7")
                     .doesNotHaveDuplicates()
@@ -260,7 +260,7 @@ class OldMailTest {
         change("UPDATE letters SET checksum = 0 WHERE seq = 3");
         var files = new MailFiles(data, Mail.QUOTA);
 
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = Mail.open(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
             store.store(List.of(again("c")), madeAt, _ -> {});
             assertThat(Mail.texts(store)).containsExactly("first", "", "answer to question", "answer to 7", "c");
         }

@@ -14,7 +14,7 @@ import java.util.Map;
 import org.hollowmere.mail.box.Continuity;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.OneCopyStorage;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +65,7 @@ class RollbackTest {
     @Test
     void aForgottenAcknowledgementIsNoticed() throws Exception {
         try (MailStore store = Mail.open(file)) {
-            store.remove(Map.of("a", 0L), 0, 0);
+            Mail.ack(store, Map.of("a", 0L), 0);
         }
         shell("cp -a old/. mail/");
         assertThat(store(1).restored()).isTrue();
@@ -192,7 +192,7 @@ class RollbackTest {
     void aWholeCopyKeepsItsKeysThoughTheNewestWasTakenBack() throws Exception {
         send("first", 1_000);
         var disk = new FullDisk();
-        try (var store = new MailStore(disk.open(file, QUOTA))) {
+        try (var store = Mail.open(disk.open(file, QUOTA))) {
             disk.commitsLeft = 1;
             store.store(List.of(Mail.withKey(Mail.arrival("second", 0, ""), "second")), 1_001, _ -> {});
         }

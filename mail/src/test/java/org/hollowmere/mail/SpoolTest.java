@@ -19,7 +19,7 @@ import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.SpoolingStorage;
 import org.hollowmere.mail.box.Storage;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,7 @@ class SpoolTest {
 
             assertThat(Mail.texts(store)).containsExactly("old", "meanwhile", "afterwards");
             assertThat(file.resolveSibling("")).isDirectoryNotContaining("glob:**incoming*");
-            store.remove(Map.of("b", 1L), Long.MAX_VALUE, 0);
+            Mail.ack(store, Map.of("b", 1L), 0);
             assertThat(Mail.everythingIn(directory.root())).doesNotContain("meanwhile");
         }
         assertThat(textsAfterARestart()).containsExactly("old", "afterwards");
@@ -163,7 +163,7 @@ class SpoolTest {
     }
 
     private MailStore openSlowly() throws StorageFailure {
-        return new MailStore(SpoolingStorage.open(file, QUOTA, Duration.ZERO, () -> {
+        return Mail.open(SpoolingStorage.open(file, QUOTA, Duration.ZERO, () -> {
             isChecked.join();
             return OneCopyStorage.open(file, QUOTA, false);
         }));
@@ -171,7 +171,7 @@ class SpoolTest {
 
     private List<String> textsAfterARestart() throws Exception {
         var files = new MailFiles(directory, QUOTA);
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
+        try (var store = Mail.open(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
             return Mail.texts(store);
         }
     }

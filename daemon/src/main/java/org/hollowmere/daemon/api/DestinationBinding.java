@@ -20,10 +20,20 @@ interface DestinationBinding {
         return null;
     }
 
+    /** What such a stream brings back, so that the peer knows which of its own is answered. */
+    default byte[] ticketOf(String label) {
+        return new byte[0];
+    }
+
     void ack(String label, long seq, ApiReply reply) throws Rejection;
 
     /** Called after output was written, when the application may have room for more. */
     default void onFlushed() {}
 
     void close();
+
+    /** Before a stream is opened under a label of the application's. False if stored mail has come under it. */
+    default boolean takeLabel(String label) {
+        return true;
+    }
 }

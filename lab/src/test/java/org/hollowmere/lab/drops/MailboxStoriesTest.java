@@ -16,13 +16,13 @@ import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.mail.Placement;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.Position;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.mail.box.StreamLabels;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
-import org.hollowmere.mail.hosts.HostedStorage;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Deadline;
@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed stories of a mailbox with hosts, in virtual time. The {@link MailModel} judges them too. */
 @Tag("slow")
@@ -49,7 +48,7 @@ class MailboxStoriesTest {
     @Test
     void aHostThatWithholdsAParcelCannotHaveAReaderGoPastIt() throws Exception {
         tell(() -> {
-            World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+            World.Host liar = liar();
             MailRouter writer = opened();
             MailRouter.Inflow stream = streamTo(writer);
             Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != writer.machine);
@@ -79,22 +78,25 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/liar-splits-an-election.md")
     void evenIfAnotherRouterPinsThatCopyMeanwhile() throws Exception {
         tellOfAWithheldDetaching(true);
     }
 
     private void tellOfAWithheldDetaching(boolean isPinnedElsewhere) throws Exception {
         tell(() -> {
-            World.Host liar = world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+            World.Host liar = liar();
             liar.lies = List.of();
             var sender = new Sender(world);
+            DropAddress drop = new Owner(world, keys, token, false).goAway();
             MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
-            sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, "key");
+            if (!isPinnedElsewhere) storeByDrop(sender, drop, original);
             MailRouter first = opened();
             liar.lies = List.of(LyingHost.Lie.FALSE_RECEIPT);
-            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine);
+            Runnable rejoin = world.cut(world.hosts.get(1).machine, it -> it != first.machine && it != sender.machine);
             Runnable mend = world.cut(world.hosts.get(2).machine, it -> it == first.machine);
+            var _ = world.cut(world.hosts.get(2).machine, it -> it == sender.machine);
+            // Another router picks the resend only if the original is withheld from it too.
+            if (isPinnedElsewhere) storeByDrop(sender, drop, original);
             first.grant(1);
             world.sleep(120);
             mend.run();
@@ -132,8 +134,7 @@ class MailboxStoriesTest {
                     new StoredMessage(StreamLabels.of(1), 0, keys.address(Suite.crypto()), Bytes.ascii("first")),
                     new byte[0],
                     new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
-            try (var run = new MailStore(
-                    new HostedStorage(world.client().network(), () -> {}, keys, token, new AtomicLong(), _ -> {}))) {
+            try (var run = new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))) {
                 assertThat(run.store(List.of(first), world.now() + 3_600_000, _ -> {}))
                         .containsExactly(MailStore.Verdict.SAFE);
             }
@@ -147,7 +148,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void aClosingThatWasRefusedIsWrittenOnceThereIsRoom() throws Exception {
+    void aFailedMessageThatOneHostHadInTimeIsShownOnceThatHostIsHeardAndNeverAfterItsAck() throws Exception {
         tell(() -> {
             MailRouter writer = opened();
             var third = world.hosts.get(2).machine;
@@ -165,7 +166,7 @@ class MailboxStoriesTest {
             rejoin.run();
             world.sleep(300);
 
-            assertThat(opened().readAll(token).shown).isEmpty();
+            assertThatOnlyTheseAreLeft("failed");
         });
     }
 
@@ -235,7 +236,6 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/moved-mail-unseen-by-connected-reader.md")
     void alsoIfThatMailIsOldAndHasMoved() throws Exception {
         tell(() -> {
             MailRouter mover = withOneCopy();
@@ -404,7 +404,6 @@ class MailboxStoriesTest {
     void anOldAckThatWaitsDoesNotComeToMeanANewStreamWithItsLabel(int secondsToTheQuestion) throws Exception {
         tell(() -> {
             MailRouter second = opened();
-            assertThat(second.readAll(token).shown).isEmpty();
             MailRouter first = opened();
             store(answerAt(first), "old answer", "");
             MailModel.Showing old = first.readAll(token).shown.getFirst();
@@ -415,11 +414,54 @@ class MailboxStoriesTest {
             second.ack(old);
             world.sleep(secondsToTheQuestion + 0.1);
             store(answerAt(second), "new answer", "");
+            second.grant(100);
             world.sleep(5);
             resume.run();
             world.sleep(30);
 
             assertThat(texts(second.connection())).endsWith("new answer");
+            assertThat(texts(opened().readAll(token))).containsExactly("new answer");
+        });
+    }
+
+    /** The connection remembered that ack by its label, and took the new answer for acknowledged. */
+    @Test
+    void norDoesOneThatIsDoneHideAnAnswerThatATwinHasPicked() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(answerAt(first), "old answer", "");
+            MailModel.Showing old = first.readAll(token).shown.getFirst();
+            first.ack(old);
+            world.sleep(30);
+            MailRouter second = opened();
+            second.ack(old);
+            world.sleep(30);
+            store(answerAt(second), "new answer", "key");
+            assertThat(texts(first.readAll(token))).containsExactly("new answer");
+
+            assertThat(texts(second.readOn())).containsExactly("new answer");
+        });
+    }
+
+    /** The record of the label's use was dated as its letter, so a floor erased it within days of the showing. */
+    @Test
+    void norDoesOneOfAnAnswerThatHadWaitedForWeeks() throws Exception {
+        tell(() -> {
+            MailRouter first = opened();
+            store(answerAt(first), "old answer", "");
+            first.leave();
+            world.skipDays(40);
+            MailModel.Showing old = first.readAll(token).shown.getFirst();
+            first.ack(old);
+            world.sleep(30);
+            first.machine.kill();
+            new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))
+                    .raiseFloor(world.now());
+            store(answerAt(opened()), "new answer", "");
+
+            opened().ack(old);
+            world.sleep(30);
+
             assertThat(texts(opened().readAll(token))).containsExactly("new answer");
         });
     }
@@ -483,9 +525,10 @@ class MailboxStoriesTest {
             first.delete(null);
             world.await("the deletion", first::isIdle);
 
-            var hosts = new HostedStorage(world.client().network(), () -> {}, keys, token, new AtomicLong(), _ -> {});
-            for (Section section : List.of(Section.PARCELS, Section.NOTES, Section.KEYS))
-                assertThat(hosts.list(section, Position.START).items()).isEmpty();
+            var hosts = new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {});
+            for (Section section : List.of(Section.PARCELS, Section.PICKS, Section.DONE))
+                assertThat(hosts.records().list(section, Position.START).items())
+                        .isEmpty();
         });
     }
 
@@ -498,7 +541,7 @@ class MailboxStoriesTest {
             sweeper.leave();
             var sender = new Sender(world);
             MailModel.Copy original = model.onSent("s/0", new MailModel.Mail("key", world.now()));
-            sender.sendAndWait("s", new Owner(world, keys, token, false).goAway(), 0, "key");
+            storeByDrop(sender, new Owner(world, keys, token, false).goAway(), original);
             MailRouter twin = opened();
             MailModel.Connection reader = twin.readAll(token);
             MailRouter.Inflow stream = twin.new Inflow(sender.keys.address(Suite.crypto()), false);
@@ -516,6 +559,29 @@ class MailboxStoriesTest {
             world.sleep(60);
 
             assertThat(texts(opened().readAll(token))).containsExactly("resend");
+        });
+    }
+
+    /** It dated what it had learned by its own clock, and so soon took that for old, and forgot it. */
+    @Test
+    void aRouterWhoseOwnClockWasWeeksBehindKeepsWhatItHasLearned() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            store(streamTo(router), "tip", "key");
+            store(streamTo(router), "unread", "");
+            router.ack(router.readAll(token).shown.getFirst());
+            for (int daysBehind : List.of(45, 0)) {
+                world.sleep(30);
+                router.machine.setWallClockError(Duration.ofDays(-daysBehind));
+                world.skipDays(1);
+                store(streamTo(router), "m" + daysBehind, "");
+                router.ack(router.readAll(token).shown.getLast());
+            }
+            world.sleep(30);
+
+            store(streamTo(router), "resend", "key");
+
+            assertThat(texts(router.readAll(token))).containsExactly("unread");
         });
     }
 
@@ -586,7 +652,6 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/label-changes-between-connections.md")
     void anAnswerThatAnotherRouterStoresHasOneLabelOnEveryConnection() throws Exception {
         tell(() -> {
             MailRouter second = opened();
@@ -662,7 +727,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void whatTwoFullHostsHaveRefusedDoesNotAppearFromTheSilentThird() throws Exception {
+    void soIsOneThatTwoFullHostsHaveRefused() throws Exception {
         tell(() -> {
             MailRouter router = opened();
             var third = world.hosts.get(2).machine;
@@ -678,7 +743,7 @@ class MailboxStoriesTest {
             world.sleep(300);
 
             store(streamTo(router), "later", "");
-            assertThat(texts(opened().readAll(token))).containsExactly("later");
+            assertThatOnlyTheseAreLeft("refused", "later");
         });
     }
 
@@ -697,7 +762,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void hostsThatRefusePinsCanBeEmptied() throws Exception {
+    void hostsWithNoRoomForMailCanBeEmptied() throws Exception {
         tell(() -> {
             MailRouter router = opened();
             MailRouter.Inflow stream = streamTo(router);
@@ -707,10 +772,8 @@ class MailboxStoriesTest {
             world.sleep(10);
 
             List<MailModel.Showing> shown = router.readAll(token).shown;
-            for (int i = 1; i <= 4; i++, world.sleep(20)) {
-                assertThat(shown).hasSize(i);
-                router.ack(shown.getLast());
-            }
+            assertThat(shown).hasSize(4);
+            for (int i = 0; i < 4; i++, world.sleep(20)) router.ack(shown.get(i));
 
             assertThat(opened().readAll(token).shown).isEmpty();
         });
@@ -735,7 +798,7 @@ class MailboxStoriesTest {
     }
 
     @Test
-    void aMoveThatAFloorWasOnlyAnnouncedAboveLeavesNoSecondCopy() throws Exception {
+    void aFloorThatRisesDuringAMoveErasesNoneOfItAndLeavesNoSecondCopy() throws Exception {
         tell(() -> {
             MailRouter mover = withOneCopy();
             send(streamTo(mover), "old", "", 50_000);
@@ -748,8 +811,7 @@ class MailboxStoriesTest {
                 resume.run();
             };
             mover.open(new Placement.Hosts(token));
-            world.await("the refusal", mover::isIdle);
-            assertThat(mover.hasFile()).isTrue();
+            world.await("the move", mover::isIdle);
 
             assertThat(texts(mover.readAll(token))).containsExactly("old");
         });
@@ -786,7 +848,6 @@ class MailboxStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/half-moved-mail-comes-again.md")
     void norAtAnotherRouter() throws Exception {
         tell(() -> {
             emptiedAfterHalfAMove().machine.kill();
@@ -822,10 +883,9 @@ class MailboxStoriesTest {
     private Runnable compactionPausedAfter(int rounds) throws Exception {
         SimMachine other = world.newMachine();
         SimProcess process = other.launch();
-        var hosts = new HostedStorage(world.join(process), () -> {}, keys, token, new AtomicLong(), _ -> {});
+        var hosts = new HostedMail(world.join(process), () -> {}, keys, token, _ -> {});
         World.spawn(process, () -> {
-            var _ = catchThrowable(
-                    () -> hosts.compact(world.now() - Duration.ofDays(2).toMillis()));
+            var _ = catchThrowable(() -> new MailStore(hosts).raiseFloor(world.now()));
         });
         world.sleep(0.9 * rounds - 0.45);
         other.setPaused(true);
@@ -835,15 +895,35 @@ class MailboxStoriesTest {
     private void tell(World.Work story) throws Exception {
         World.run(Seeds.of(1), it -> {
             world = it;
-            model = new MailModel(world);
+            model = new MailModel(world::now);
             keys = Seed.generate(world.random);
             token = world.token(64 << 20);
             story.run();
         });
     }
 
+    private void assertThatOnlyTheseAreLeft(String... expected) throws Exception {
+        MailRouter router = opened();
+        MailModel.Connection reader = router.readAll(token);
+        assertThat(texts(reader)).containsExactly(expected);
+        reader.shown.forEach(router::ack);
+        world.sleep(30);
+        assertThat(opened().readAll(token).shown).isEmpty();
+    }
+
     private MailRouter opened() throws Exception {
         return opened(new Placement.Hosts(token));
+    }
+
+    private World.Host liar() throws Exception {
+        model.excuse(MailModel.Excuse.LIAR);
+        return world.restartAsLiar(LyingHost.Lie.FALSE_RECEIPT);
+    }
+
+    private void storeByDrop(Sender sender, DropAddress drop, MailModel.Copy copy) throws Exception {
+        model.onQueued(copy, "s", MailModel.NEVER);
+        assertThat(sender.sendAndWait("s", drop, 0, copy.mail.key)).isEqualTo("stored");
+        model.onStored(copy, sender.sent.getLast().until);
     }
 
     private MailRouter withOneCopy() throws Exception {

@@ -2,6 +2,7 @@ package org.hollowmere.mail.box;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import org.hollowmere.store.disk.LocalStore;
 import org.hollowmere.store.record.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a new mail file beside one that it is to replace. Until then that one is not touched. */
+/** Makes a new mail file beside one that it is to replace. Until then that one is not touched. It has notes and keys, as
+ * 4498513b wrote them, which become facts when it is opened. */
 public final class Import implements Closeable {
     /** That of its records, which are older than any others. */
     static final long EPOCH = 1;
@@ -29,7 +31,7 @@ public final class Import implements Closeable {
     private final Path file;
     private final Path draft;
     private final LocalStore store;
-    private final OwnRecords positions = new OwnRecords(() -> EPOCH);
+    private final OwnRecords positions = new OwnRecords();
     private final List<Entry> unwritten = new ArrayList<>();
     private final List<MessageKey> keys = new ArrayList<>();
     private @Nullable Parcel parcel;
@@ -51,7 +53,7 @@ public final class Import implements Closeable {
                 && parcel.hasRoomOnDiskFor(message);
         if (parcel == null || !continues) {
             endParcel();
-            parcel = new Parcel(positions.next(0), message.label(), message.from(), UNDATED);
+            parcel = new Parcel(positions.next(0, EPOCH), message.label(), message.from(), UNDATED);
         }
         parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
     }
@@ -80,11 +82,14 @@ public final class Import implements Closeable {
 
     private void endParcel() throws IOException {
         if (parcel == null) return;
-        for (Item item : parcel.toItems()) add(item);
+        byte[] label = parcel.label().toString().getBytes(StandardCharsets.UTF_8);
+        if (parcel.hasReadersLabel()) add(new Item(new Name(Section.NOTES, parcel.position()), 0, label));
+        add(parcel.toItem());
     }
 
     private void endKeys() throws IOException {
-        if (!keys.isEmpty()) add(new Item(new Name(Section.KEYS, positions.next(0)), 0, MessageKey.toBytes(keys)));
+        if (!keys.isEmpty())
+            add(new Item(new Name(Section.KEYS, positions.next(0, EPOCH)), 0, MessageKey.toBytes(keys)));
         keys.clear();
     }
 

@@ -1,100 +1,128 @@
 package org.hollowmere.mail.box;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Key;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.store.wire.Encoding;
-import org.jspecify.annotations.Nullable;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * Some messages of one stream, in order. They are one record, so a host has all of them or none.
  *
- * @param attempt null unless it was first written to hosts
+ * @param previous the parcel before it on its stream, which has had its receipt. It is the start if none is known.
+ * @param header that of its stream's first message
  */
-record Parcel(
+public record Parcel(
         Position position,
         Object label,
         Address from,
         long storedAt,
         List<Letter> letters,
         Asker asker,
-        @Nullable Attempt attempt) {
+        Position previous,
+        byte[] header) {
     /** What a letter adds to a parcel besides its data, at most. */
     static final int LETTER_OVERHEAD = 32;
 
     private static final int VERSION = 1;
 
-    // Each adds so much to the version.
+    // Each adds so much to the version. Only earlier releases wrote the first, which is skipped.
     private static final int HAS_ATTEMPT = 1;
     private static final int HAS_ASKER = 2;
     private static final int HAS_PREVIOUS = 4;
+    private static final int HAS_HEADER = 8;
 
     private static final int BYTES_ON_DISK = 8 << 10;
 
-    /** @param digest of its key, or empty */
-    record Letter(long seq, byte[] digest, byte[] data) {}
-
-    /**
-     * What a {@link LogRecovery} needs to know of the write.
-     *
-     * @param deadline by the network's time. It has had no receipt after that.
-     * @param settledUpTo each of its writer's parcels up to this count is on two hosts, or void, or was never written
-     * @param previous the parcel before it on its stream, which has had its receipt. It is the start if none is known.
-     */
-    record Attempt(long deadline, long settledUpTo, Position previous) {}
+    /** Its digest is empty if it has no key. */
+    public record Letter(long seq, byte[] digest, byte[] data) {
+        private static Letter read(WireReader in) throws Malformed {
+            var it = new Letter(in.i64(), in.bytes(in.u8()), Encoding.longBlob(in, Message.MAX_DATA));
+            if (it.digest.length != 0 && it.digest.length != MessageKey.DIGEST_BYTES)
+                throw new Malformed("a digest's length is wrong");
+            return it;
+        }
+    }
 
     /** With no letters yet. */
     Parcel(Position position, Object label, Address from, long storedAt) {
-        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, null);
+        this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, Position.START, new byte[0]);
     }
 
-    Parcel at(Position other) {
-        return new Parcel(other, label, from, storedAt, letters, asker, attempt);
+    public Parcel at(Position other) {
+        return new Parcel(other, label, from, storedAt, letters, asker, previous, header);
     }
 
-    Parcel askedBy(Asker reader) {
-        return new Parcel(position, label, from, storedAt, letters, reader, attempt);
+    public Parcel askedBy(Asker reader) {
+        return new Parcel(position, label, from, storedAt, letters, reader, previous, header);
     }
 
-    Parcel with(Attempt first) {
-        return new Parcel(position, label, from, storedAt, letters, asker, first);
+    public Parcel after(Position other) {
+        return new Parcel(position, label, from, storedAt, letters, asker, other, header);
     }
 
-    Position previous() {
-        return attempt == null ? Position.START : attempt.previous;
+    Parcel withHeader(byte[] other) {
+        return new Parcel(position, label, from, storedAt, letters, asker, previous, other);
     }
 
-    Note blankNote() {
-        return new Note(position, label.toString(), 0, asker());
+    /** As it is read from hosts, or else from a file. */
+    public StoredLetter toLetter(boolean isRemote) {
+        long sentAt = isUndated() ? 0 : storedAt;
+        return new StoredLetter(
+                position,
+                streamOf(label.toString(), position, asker, isRemote),
+                hasReadersLabel() ? label : null,
+                asker,
+                from,
+                sentAt,
+                previous,
+                true,
+                header,
+                letters.stream()
+                        .map(it -> new StoredLetter.Part(
+                                it.seq, it.digest.length == 0 ? null : Key.of(it.digest, sentAt, false), it.data))
+                        .toList());
     }
 
-    /** Its record, after its note if it needs one from the start. */
-    List<Item> toItems() {
+    /** An earlier release recorded no asker. The runs of a file follow each other, so there the label alone names the stream. */
+    public static long streamOf(String label, Position position, Asker asker, boolean isRemote) {
+        if (StreamLabels.isRouters(label)) return StreamLabels.numberOf(label);
+        long writer = isRemote && asker.equals(Asker.UNKNOWN) && !position.isMoved() ? position.writer() : 0;
+        byte[] text = label.getBytes(StandardCharsets.UTF_8);
+        return Bytes.i64(Suite.hash("mail label", Bytes.of(writer), asker.toBytes(), text), 0);
+    }
+
+    public Item toItem() {
         boolean hasAsker = !asker.equals(Asker.UNKNOWN);
-        boolean hasPrevious = !previous().equals(Position.START);
-        int parts = (attempt != null ? HAS_ATTEMPT : 0) + (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
+        boolean hasPrevious = !previous.equals(Position.START);
+        int parts = (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
+        if (header.length > 0) parts += HAS_HEADER;
         var out = new WireWriter(size()).u8(VERSION + parts).flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
-        if (attempt != null) out.i64(attempt.deadline).i64(attempt.settledUpTo);
-        if (hasPrevious) out.bytes(previous().toBytes());
+        if (hasPrevious) out.bytes(previous.toBytes());
         if (hasAsker) out.bytes(asker.toBytes());
+        if (header.length > 0) out.blob(header);
         for (Letter letter : letters) {
             out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
             out.u32(letter.data.length).bytes(letter.data);
         }
-        var items = new ArrayList<Item>();
-        if (hasReadersLabel()) items.add(blankNote().toItem());
-        items.add(new Item(new Name(Section.PARCELS, position), 0, out.toBytes()));
-        return items;
+        return new Item(new Name(Section.PARCELS, position), 0, out.toBytes());
     }
 
     /** A disk writes a parcel anew for each ack of a part, so it keeps them short. */
@@ -107,48 +135,43 @@ record Parcel(
         List<Letter> left = letters.stream()
                 .map(it -> seqs.test(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
                 .toList();
-        return new Parcel(position, label, from, storedAt, left, asker, attempt);
+        return new Parcel(position, label, from, storedAt, left, asker, previous, header);
     }
 
-    List<KeyPin> keyed() {
-        return letters.stream()
-                .filter(it -> it.digest.length > 0)
-                .map(it -> KeyPin.of(this, it))
-                .toList();
+    /** Whether it was converted from a file that had no times. */
+    public boolean isUndated() {
+        return storedAt == Import.UNDATED;
     }
 
-    boolean hasReadersLabel() {
+    public boolean hasReadersLabel() {
         return !StreamLabels.isRouters(label.toString());
     }
 
     /** A little more than its length as bytes. */
-    int size() {
-        return (attempt == null && asker.equals(Asker.UNKNOWN) ? 64 : 112)
+    public int size() {
+        return (previous.equals(Position.START) && asker.equals(Asker.UNKNOWN) ? 64 : 112)
                 + 3 * label.toString().length()
+                + header.length
                 + letters.stream()
                         .mapToInt(it -> it.data.length + LETTER_OVERHEAD)
                         .sum();
     }
 
-    static Parcel of(Item item) throws Malformed {
+    public static Parcel of(Item item) throws Malformed {
         var in = new WireReader(item.body());
-        int parts = Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS) - VERSION;
-        if ((parts & (HAS_ATTEMPT | HAS_PREVIOUS)) == HAS_PREVIOUS)
-            throw new Malformed("only hosts keep a previous parcel");
+        int parts =
+                Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS + HAS_HEADER) - VERSION;
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
         Address from = new Address(in.bytes(Address.SIZE));
         long storedAt = in.i64();
-        Attempt attempt = (parts & HAS_ATTEMPT) == 0
-                ? null
-                : new Attempt(in.i64(), in.i64(), (parts & HAS_PREVIOUS) == 0 ? Position.START : Position.read(in));
+        if ((parts & HAS_ATTEMPT) != 0) in.skip(2 * Long.BYTES);
+        Position previous = (parts & HAS_PREVIOUS) == 0 ? Position.START : Position.read(in);
         Asker asker = (parts & HAS_ASKER) != 0 ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
-        if (attempt != null && attempt.settledUpTo < 0) throw new Malformed("a count is negative");
+        byte[] header = (parts & HAS_HEADER) != 0 ? in.blob() : new byte[0];
         var letters = new ArrayList<Letter>();
-        do
-            letters.add(new Letter(
-                    in.i64(), in.bytes(in.u8()), in.bytes((int) Math.min(in.u32(), Message.MAX_DATA + 1))));
+        do letters.add(Letter.read(in));
         while (in.remaining() > 0);
-        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, attempt);
+        return new Parcel(item.name().position(), label, from, storedAt, letters, asker, previous, header);
     }
 
     private static Object number(String digits) throws Malformed {

@@ -10,8 +10,15 @@ public record StoredMessage(
         Address from,
         byte[] data,
         @Nullable Posting posting) {
-    /** What else is known of one that came through the drop, as in {@link Drop.Delivery}. */
-    public record Posting(@Nullable String replyTo, boolean followsGap) {}
+    /**
+     * What else is known of one that is shown.
+     *
+     * @param header that of its stream, which says where answers go and what it answers
+     * @param asked the label that a reader chose for its stream, also if it is shown under another
+     * @param followsGap whether the stream's messages before it have expired unread, or are lost
+     */
+    public record Posting(
+            byte[] header, boolean isInDrop, @Nullable Object asked, boolean followsGap) {}
 
     public StoredMessage(Object label, long seq, Address from, byte[] data) {
         this(label, seq, from, data, null);

@@ -8,16 +8,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.mail.box.StorageFailure;
-import org.hollowmere.mail.box.StorageFailure.Kind;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.HostChannel;
 import org.hollowmere.store.client.Index;
+import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
@@ -30,6 +32,7 @@ import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
@@ -46,9 +49,6 @@ final class HostCalls implements AutoCloseable {
 
     /** With the lines that name its records, it is a short response. */
     private static final int SHORT_PAGE_BYTES = RpcTransport.SHORT_BYTES * 3 / 4;
-    /** The names of records of this length together fit a few datagrams. */
-    private static final int INDEXED_BYTES = 24 << 10;
-
     /** Longer pages are asked for only while they come quickly. */
     private static final int FULL_PAGE_BYTES = 256 << 10;
 
@@ -80,7 +80,7 @@ final class HostCalls implements AutoCloseable {
     private volatile @Nullable Long fullPageLaggedAt;
     private volatile int fullPageBytes = FULL_PAGE_BYTES;
     private volatile boolean wasSlow;
-    private boolean hasAnswered;
+    private volatile boolean hasAnswered;
 
     HostCalls(RpcTransport network, Token token, Consumer<Token> onAnswered) {
         var format = new MailFormat(token.group());
@@ -98,12 +98,12 @@ final class HostCalls implements AutoCloseable {
         return token.view().hosts();
     }
 
-    long unbrokenSince() {
-        return unbrokenSince;
+    boolean isDonor(Address host) {
+        return host.equals(longReads.donor());
     }
 
-    boolean isClosed() {
-        return isClosed;
+    long unbrokenSince() {
+        return unbrokenSince;
     }
 
     boolean isCongested() {
@@ -139,19 +139,10 @@ final class HostCalls implements AutoCloseable {
         }
     }
 
-    /** It waits behind long reads, but brings no bodies. */
-    Index index(Tag box, RecordId after) throws StorageFailure {
-        return index(longReads, box, after);
-    }
-
-    /** The same, as a short call. */
+    /** A short page of names, on the hosts' word alone. */
     Index peekAtNames(Tag box, RecordId after) throws StorageFailure {
-        return index(shortCalls, box, after);
-    }
-
-    private Index index(GroupClient client, Tag box, RecordId after) throws StorageFailure {
-        var request = new Request.Scan(NO_CREDENTIAL, box, Optional.of(after), INDEXED_BYTES, false);
-        Index index = call(wait -> client.index(request, wait), patience.multipliedBy(4));
+        var request = new Request.Scan(NO_CREDENTIAL, box, Optional.of(after), SHORT_PAGE_BYTES, false);
+        Index index = call(wait -> shortCalls.index(request, wait), patience.multipliedBy(4));
         confirm(index.quorum());
         return index;
     }
@@ -162,11 +153,19 @@ final class HostCalls implements AutoCloseable {
     }
 
     /** The same, and the third host is given some time too. */
-    Slice peekAtAll(Tag box, Optional<RecordId> after) throws StorageFailure {
-        var request = new Request.Scan(NO_CREDENTIAL, box, after, SHORT_PAGE_BYTES, true);
+    Slice peekAtAll(Tag box, byte[] credential, Optional<RecordId> after) throws StorageFailure {
+        return scanAll(new Request.Scan(credential, box, after, SHORT_PAGE_BYTES, true));
+    }
+
+    private Slice scanAll(Request.Scan request) throws StorageFailure {
         Slice slice = call(wait -> longReads.scan(request, Patience.all(wait.limit())), patience.multipliedBy(4));
         confirm(slice.quorum());
         return slice;
+    }
+
+    /** A full page, for which the third host is given some time too. */
+    Slice scanAll(Tag box, Optional<RecordId> after) throws StorageFailure {
+        return scanAll(new Request.Scan(NO_CREDENTIAL, box, after, FULL_PAGE_BYTES, true));
     }
 
     /** Pages start short, and grow while they come quickly. Once a page or the first call has shown who answers, only one host sends bodies. */
@@ -217,6 +216,24 @@ final class HostCalls implements AutoCloseable {
         return scan(box, credential, after);
     }
 
+    /** A page of each host's log, confirmed as far as it goes. With {@code ofAll}, the third host is given some time too. */
+    Page read(
+            Selection selection,
+            Function<Address, Selection> part,
+            byte[] credential,
+            Cursor after,
+            Predicate<Listed> wanted,
+            boolean ofAll)
+            throws StorageFailure {
+        if (!hasAnswered) confirm(call(shortCalls::greet, patience));
+        Page page = call(
+                wait -> longReads.read(
+                        selection, part, credential, after, wanted, ofAll ? Patience.all(wait.limit()) : wait),
+                patience.multipliedBy(4));
+        confirm(page.answered());
+        return page;
+    }
+
     /** The caller {@linkplain #confirm confirms} the receipts that it needs. */
     Receipts write(List<Entry> entries) throws StorageFailure {
         return write(entries, NO_CREDENTIAL, patience.multipliedBy(isShort(entries) ? 1 : 4));
@@ -226,7 +243,7 @@ final class HostCalls implements AutoCloseable {
         return call(
                 _ -> isShort(entries)
                         ? shortWrites.write(entries, credential, limit)
-                        : longWrites.write(entries, credential, shortWrites.patience(limit, credential)),
+                        : longWrites.write(entries, credential, shortWrites.patience(limit)),
                 limit);
     }
 
@@ -255,20 +272,15 @@ final class HostCalls implements AutoCloseable {
         return shortCalls.watch(selection, credential);
     }
 
-    Optional<Entry> get(RecordId id, byte[] credential) throws StorageFailure {
-        return call(
-                wait -> longReads.get(
-                        id, credential, new Patience(Assurance.ONE_HOST, Assurance.CONFIRMED, wait.limit())),
-                patience.multipliedBy(4));
-    }
-
     /** Those that this host gives, and that verify. It does not fail. */
     List<Entry> getFrom(Address host, List<RecordId> ids, byte[] credential) {
         var entries = new ArrayList<Entry>();
         var format = new MailFormat(token.group());
-        try (HostChannel channel = shortCalls.connect(host)) {
-            HostChannel.Answer answer = channel.send(new Request.Get(credential, ids))
-                    .await(network.timeouts().straggler());
+        try {
+            HostChannel.Answer answer = longReads
+                    .channel(host)
+                    .send(new Request.Get(credential, ids))
+                    .await(patience);
             for (byte[] record : answer.as(Response.Records.class).each()) entries.add(format.verify(record));
         } catch (IOException | Malformed _) {
             // It has shown no more.
@@ -277,28 +289,9 @@ final class HostCalls implements AutoCloseable {
         return entries;
     }
 
-    /** Whether every host that has answered a scan has listed that record. */
-    static boolean isListedByAll(Found found, Slice slice) {
-        long catchingUp = slice.quorum().failures().values().stream()
-                .filter(why -> why.reason() == Refusal.Reason.CATCHING_UP)
-                .count();
-        return found.holders() >= slice.quorum().standings().size() + catchingUp;
-    }
-
     /** The highest version that any host shows. */
     Optional<Entry> getHighest(RecordId id) throws StorageFailure {
         return call(wait -> longReads.get(id, Patience.all(wait.limit())), patience);
-    }
-
-    boolean showsTombstone(RecordId id) throws StorageFailure {
-        return getHighest(id).filter(Entry::isTombstone).isPresent();
-    }
-
-    /** Fails unless some host shows it. An ack may be answered on its strength, so it is written back. */
-    void requireTombstone(RecordId id) throws StorageFailure {
-        List<Entry> tombstone = List.of(
-                getHighest(id).filter(Entry::isTombstone).orElseThrow(() -> failure(Refusal.Reason.UNREACHABLE)));
-        confirm(write(tombstone).answered());
     }
 
     /** Fails unless two of them serve. */

@@ -1,24 +1,30 @@
 package org.hollowmere.mail.hosts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Background;
 import org.hollowmere.mail.box.Drop;
-import org.hollowmere.mail.box.Position;
-import org.hollowmere.mail.box.StorageFailure;
+import org.hollowmere.mail.box.MessageKey;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.DropSecrets;
+import org.hollowmere.mail.drop.Envelope;
 import org.hollowmere.mail.drop.Letter;
 import org.hollowmere.mail.drop.Pass;
-import org.hollowmere.mail.hosts.LetterFates.Fate;
+import org.hollowmere.mail.facts.Asker;
+import org.hollowmere.mail.facts.Key;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.store.client.Assurance;
-import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.record.Entry;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +46,6 @@ public final class HostedDrop implements Drop {
     private @Nullable CompletableFuture<Long> opening;
 
     private boolean isInDoubt;
-    private volatile boolean lacksLetter;
 
     HostedDrop(HostCalls hosts, Address caller, Seed keys, Token token) {
         this.hosts = hosts;
@@ -69,11 +74,6 @@ public final class HostedDrop implements Drop {
     }
 
     @Override
-    public boolean lacksLetter() {
-        return lacksLetter;
-    }
-
-    @Override
     public void open() throws StorageFailure {
         Background.await(beginOpening());
     }
@@ -96,11 +96,6 @@ public final class HostedDrop implements Drop {
         } catch (StorageFailure e) {
             if (e.kind() != StorageFailure.Kind.REVOKED) throw e;
         }
-    }
-
-    @Override
-    public Walk walk() {
-        return new DropWalk(hosts, this, secrets, credential);
     }
 
     /** It does not wait. One that was shut or refused stays so. */
@@ -133,39 +128,53 @@ public final class HostedDrop implements Drop {
         return opening;
     }
 
-    @Override
-    public long keepsUntil(Position letter) {
-        return DropFormat.until(letter);
+    DropKey key() {
+        return secrets.key();
     }
 
-    @Override
-    public long oldestOr(long time) throws StorageFailure {
-        List<Found> oldest = hosts.scan(secrets.key().letters(), credential, Optional.empty())
-                .found();
-        return oldest.isEmpty()
-                ? time
-                : Math.min(
-                        time,
-                        1000
-                                * DropKey.positionOf(oldest.getFirst().entry().id())
-                                        .began());
+    /** It lets this run list the drop. */
+    byte[] credential() {
+        return credential;
     }
 
-    Entry acknowledgement(Position letter) {
-        return secrets.erasure(letter, true);
+    Entry erasure(Position letter, boolean isAcknowledged) {
+        return secrets.erasure(letter, isAcknowledged);
     }
 
-    /** As {@link Storage#holds}. One host's word must not hide another copy of a message, so it must give the letter for a second to keep. */
-    boolean holds(Position letter) throws StorageFailure {
-        if (DropWalk.hasExpired(letter, hosts.networkTime())) return false;
-        Fate fate = new LetterFates(hosts, secrets.key(), credential)
-                .of(List.of(letter), _ -> false)
-                .getOrDefault(letter, Fate.ABSENT);
-        if (fate != Fate.ON_ONE_HOST) return fate == Fate.HELD;
-        List<Entry> given = hosts.get(secrets.key().letter(letter), credential).filter(DropFormat::isLetter).stream()
-                .toList();
-        return !given.isEmpty()
-                && hosts.writeBack(given, credential).whole(0).standings().size() > 1;
+    /** Opens a letter, and keeps the pass that it brings. Empty if it is no letter to this drop's owner. */
+    Optional<StoredLetter> read(Entry entry) {
+        Letter.Opened opened;
+        try {
+            opened = secrets.open(Envelope.of(entry));
+        } catch (Malformed _) {
+            return Optional.empty();
+        }
+        Letter letter = opened.letter();
+        letter.replyTo()
+                .flatMap(it -> passes.learn(it, entry.kind() == DropFormat.PAID))
+                .ifPresent(pass -> {
+                    var _ = Background.start(() -> hosts.write(List.of(pass)));
+                });
+        Position position = DropKey.positionOf(entry.id());
+        long sentAt = 1000 * position.began();
+        var parts = new ArrayList<StoredLetter.Part>();
+        for (Message message : letter.messages()) {
+            Key key = message.key().length == 0
+                    ? null
+                    : Key.of(MessageKey.digest(opened.from(), message.key()), sentAt, true);
+            parts.add(new StoredLetter.Part(letter.first() + parts.size(), key, message.data()));
+        }
+        return Optional.of(new StoredLetter(
+                position,
+                secrets.nameOf(opened),
+                null,
+                Asker.UNKNOWN,
+                opened.from(),
+                sentAt,
+                letter.previous().orElse(Position.START),
+                letter.isPreviousStored(),
+                opened.heading().toBytes(),
+                parts));
     }
 
     /** Another router may have shut it. The next opening or scan registers it again. */
@@ -175,10 +184,6 @@ public final class HostedDrop implements Drop {
 
     PassBook passes() {
         return passes;
-    }
-
-    void setLacksLetter(boolean lacks) {
-        lacksLetter = lacks;
     }
 
     /** It outranks the last router's registration, even if that one's clock was ahead. */

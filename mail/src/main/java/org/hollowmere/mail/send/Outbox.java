@@ -4,11 +4,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Outcome;
@@ -19,6 +21,7 @@ import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropKey;
+import org.hollowmere.mail.drop.Heading;
 import org.hollowmere.mail.hosts.HostedDrop;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Reactor;
@@ -97,6 +100,25 @@ public final class Outbox implements Sleep.Listener {
         var stream = new DropStream(this, to);
         streams.add(stream);
         return stream;
+    }
+
+    /**
+     * For a stream that the sender opens. There is a ticket only if an answer can come on another stream.
+     *
+     * @param answers the ticket of the peer's stream that it answers, or empty
+     */
+    public Heading headingOf(Stream stream, Object label, byte[] answers) {
+        boolean isToDrop = stream instanceof DropStream; // Its letters name the sender's drop anyway.
+        Optional<DropAddress> replyTo =
+                Optional.ofNullable(sender.ownDrop).filter(_ -> !isToDrop).map(HostedDrop::address);
+        byte[] ticket =
+                isToDrop || replyTo.isPresent() ? Heading.ticket(sender.keys, stream.peer(), label) : new byte[0];
+        return new Heading(replyTo, ticket, answers);
+    }
+
+    /** The label of this sender's stream that a peer's message answers. */
+    public Optional<Object> labelAnsweredBy(Heading heading, Address peer) {
+        return heading.answeredLabel(sender.keys, peer);
     }
 
     /** The listener is told nothing more. */

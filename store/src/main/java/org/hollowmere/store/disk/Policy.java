@@ -59,6 +59,11 @@ public interface Policy extends Format {
      */
     Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean isVouchedFor);
 
+    /** Of the lines in one page of a client's listing. Many short records need more, at up to 8,192. */
+    default int linesPerPage() {
+        return Entry.MAX_BATCH;
+    }
+
     /**
      * Checks that another host's record has cost what every record must, such as a least proof of work. As with {@link
      * #verify}, the result must depend on nothing else: a host that gives a record which fails is not caught up from.
@@ -141,6 +146,11 @@ public interface Policy extends Format {
     /** Whether a record may use most of the {@link #diskReserve}, as a tombstone may. */
     default boolean mayUseReserve(Entry entry) {
         return false;
+    }
+
+    /** The part of its own file that it holds for the same records, should other files fill the disk. */
+    default long heldReserve() {
+        return 0;
     }
 
     /** What is left free, so that records can still be erased. */

@@ -1,0 +1,192 @@
+package org.hollowmere.mail.facts;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hollowmere.core.time.NetworkTime;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what applications acknowledge into facts, and writes them. That needs no letter, and erases nothing. */
+public final class Acks {
+    /** By which two routers' clocks may differ. */
+    public static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
+
+    /**
+     * The application on that connection has everything up to {@code seq} under that label.
+     *
+     * @param stream null unless the connection knew what the label meant when the ack came
+     * @param isCarried whether another connection chose the label
+     */
+    public record Request(
+            Reading connection,
+            String label,
+            long seq,
+            @Nullable Long stream,
+            boolean isCarried) {
+        public static Request of(Reading connection, String label, long seq) {
+            if (StreamLabels.isRouters(label))
+                return new Request(connection, label, seq, StreamLabels.numberOf(label), false);
+            Labels.Meaning meaning = connection.labels().meaningOf(label);
+            return meaning == null
+                    ? new Request(connection, label, seq, null, true)
+                    : new Request(connection, label, seq, meaning.stream(), !meaning.isOwn());
+        }
+
+        private boolean isOfWhatWasGiven() {
+            return stream != null && seq <= connection.progress().givenUpTo(stream);
+        }
+    }
+
+    public enum Result {
+        DONE,
+        /** It is known to name no message. */
+        NOTHING,
+        /** Its label may mean more than one stream, so it was not written. */
+        AMBIGUOUS
+    }
+
+    /**
+     * What has become of a request.
+     *
+     * @param entry as it was written, if it is done
+     * @param letter the one that has its message, if that has been met
+     */
+    public record Resolved(
+            Result result,
+            Fact.Ack.@Nullable Entry entry,
+            @Nullable Position letter) {
+        public Resolved(Result result) {
+            this(result, null, null);
+        }
+    }
+
+    /** Each request's, and what they name in letters that this run has not met, whose room is freed once it does. */
+    public record Outcome(List<Resolved> results, List<MessageName> unmet) {}
+
+    private final Facts facts;
+    private final boolean isOneCopy;
+    private final boolean knowsAllLabels;
+    private final long now;
+    private final List<Key> done = new ArrayList<>();
+    private final Set<Fact> labels = new LinkedHashSet<>();
+    private final List<MessageName> unmet = new ArrayList<>();
+
+    /** How far each connection's streams have had their keys looked at. */
+    private final Map<List<Object>, Long> settled = new HashMap<>();
+
+    private final List<Runnable> onceWritten = new ArrayList<>();
+
+    private Acks(Facts facts, boolean isOneCopy, boolean knowsAllLabels, long now) {
+        this.facts = facts;
+        this.isOneCopy = isOneCopy;
+        this.knowsAllLabels = knowsAllLabels;
+        this.now = now;
+    }
+
+    /** It takes one round trip. A label that another connection chose takes one more before it. */
+    public static Outcome write(Ledger ledger, List<Request> requests, long now) throws StorageFailure {
+        boolean knowsAllLabels = requests.stream().anyMatch(Request::isCarried) && ledger.list(ledger.hearsAll());
+        Acks acks = ledger.think(facts -> new Acks(facts, ledger.isOneCopy(), knowsAllLabels, now));
+        List<Resolved> resolved =
+                requests.stream().map(it -> ledger.think(_ -> acks.resolve(it))).toList();
+        var all = new ArrayList<>(acks.labels);
+        all.addAll(Sweeper.asFacts(
+                resolved.stream().flatMap(it -> Stream.ofNullable(it.entry)).toList(), acks.done));
+        ledger.write(all);
+        return ledger.think(facts -> {
+            acks.onceWritten.forEach(Runnable::run);
+            // This run may have stored an answer under the same label meanwhile.
+            return new Outcome(
+                    resolved.stream()
+                            .map(it -> it.entry == null || facts.labels().allows(it.entry)
+                                    ? it
+                                    : new Resolved(Result.AMBIGUOUS))
+                            .toList(),
+                    acks.unmet);
+        });
+    }
+
+    /** Whether each names a message that its own connection has been given. */
+    public static boolean areOfWhatWasGiven(Ledger ledger, List<Request> requests) {
+        return ledger.think(_ -> requests.stream().allMatch(Request::isOfWhatWasGiven));
+    }
+
+    private Resolved resolve(Request request) {
+        Progress progress = request.connection.progress();
+        if (StreamLabels.isRouters(request.label))
+            return resolve(progress, StreamLabels.numberOf(request.label), request.seq, 0);
+        long label = LabelUses.numberOf(request.label);
+        Set<Long> users = facts.labels().usersOf(label);
+        if (request.stream != null) users.add(request.stream);
+        Resolved resolved;
+        if (request.isCarried) {
+            if (users.size() != 1) return new Resolved(users.isEmpty() ? Result.NOTHING : Result.AMBIGUOUS);
+            resolved = resolve(progress, users.iterator().next(), request.seq, knowsAllLabels ? 0 : label);
+        } else if (!request.isOfWhatWasGiven() && users.stream().anyMatch(it -> !it.equals(request.stream))) {
+            return new Resolved(Result.AMBIGUOUS); // It can only be an old ack, of another stream.
+        } else if (request.stream == null) {
+            return new Resolved(Result.NOTHING);
+        } else {
+            resolved = resolve(progress, request.stream, Math.min(request.seq, progress.givenUpTo(request.stream)), 0);
+        }
+        if (resolved.entry != null) renew(request.label, resolved.entry);
+        return resolved;
+    }
+
+    /** @param label 0, or the one on which the ack depends, since a host may hide that another stream has had it */
+    private Resolved resolve(Progress progress, long stream, long wanted, long label) {
+        long given = progress.givenUpTo(stream);
+        long seq = wanted <= given ? wanted : Math.min(wanted, mostShown(stream, wanted));
+        if (seq < 0) return new Resolved(Result.NOTHING);
+        var name = new MessageName(stream, seq);
+        Inventory.Header letter = facts.inventory().letterReaching(name);
+        if (letter == null && seq > given && facts.standingOf(name, 0) == Standing.UNREAD) unmet.add(name);
+
+        // An ack of a message that is not known to exist must not reach mail that comes later.
+        boolean exists =
+                letter != null || seq <= Math.max(given, facts.inventory().writtenUpTo(stream));
+        long sentBy = Math.max(now + CLOCK_MILLIS, letter == null ? 0 : letter.sentAt());
+        var entry = new Fact.Ack.Entry(stream, seq, exists && label == 0 ? Long.MAX_VALUE : sentBy, true, label);
+        if (!facts.labels().allows(entry)) return new Resolved(Result.AMBIGUOUS);
+        if (label == 0) settleKeys(progress, new MessageName(stream, Math.min(seq, given)), seq);
+        return new Resolved(Result.DONE, entry, letter == null ? null : letter.position());
+    }
+
+    /** No reader has been shown more of that stream. That is known of a file's streams, and of the ones that this run stores. */
+    private long mostShown(long stream, long wanted) {
+        Inventory inventory = facts.inventory();
+        long written = inventory.writtenUpTo(stream);
+        // Another router may have shown what this run has stored, but no application was shown a message that does not
+        // exist.
+        if (written >= 0) return isOneCopy || wanted > written ? inventory.givenUpTo(stream) : written;
+        if (!isOneCopy || inventory.letterReaching(new MessageName(stream, wanted)) != null) return wanted;
+        long last = Math.max(inventory.givenUpTo(stream), inventory.highestAck(stream));
+        for (Inventory.Header it : inventory.letters(stream, last)) last = it.last();
+        return last;
+    }
+
+    /** No earlier reader can have skipped a message that was both sent and shown during this connection. */
+    private void settleKeys(Progress progress, MessageName given, long exactly) {
+        List<Object> which = List.of(progress, given.stream());
+        long before = settled.getOrDefault(which, -1L);
+        settled.put(which, Math.max(before, given.seq()));
+        for (Progress.Shown it : progress.unacknowledged(given.stream(), before + 1)) {
+            if (it.name().seq() > given.seq()) break;
+            boolean isDone = it.isNew() || it.name().seq() == exactly;
+            if (isDone) done.add(it.key());
+            onceWritten.add(() -> progress.onAcknowledged(it, isDone));
+        }
+    }
+
+    /** The ack may be sent again for a week, so no other stream may take its label until then. */
+    private void renew(String label, Fact.Ack.Entry ack) {
+        Inventory.Header letter = facts.inventory().letterReaching(new MessageName(ack.stream(), 0));
+        if (letter == null || facts.labels().hasUse(LabelUses.numberOf(label), ack.stream(), now, false)) return;
+        labels.add(new Fact.Label(
+                letter.position(), label, ack.stream(), letter.last(), LabelUses.periodOf(now), List.of()));
+    }
+}

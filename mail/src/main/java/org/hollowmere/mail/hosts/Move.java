@@ -1,0 +1,270 @@
+package org.hollowmere.mail.hosts;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.FileMail;
+import org.hollowmere.mail.box.MailStorage;
+import org.hollowmere.mail.box.Parcel;
+import org.hollowmere.mail.box.Scratch;
+import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Fact;
+import org.hollowmere.mail.facts.Ledger;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.Rows;
+import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.mail.upgrade.OldRecords;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Refusal;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a mail file to a mailbox's hosts, while the mailbox is offline. Every record that it uploads has the move's position, and readers
+ * ignore those until the move's mark exists. So a move that fails shows nobody anything. The file notes how far each try has come.
+ */
+public final class Move {
+    /** From then on the file is only ever moved again: nothing is read from it or added to it. */
+    @FunctionalInterface
+    public interface Freezer {
+        void freeze() throws StorageFailure;
+    }
+
+    /** The version of a try's record in the file. */
+    private enum Stage {
+        BEGUN,
+        /** Its upload is whole, and its mark may exist. The record says how far the upload went. */
+        FROZEN,
+        /** Its letters are being erased, so it has brought nothing, even if its mark turns up. */
+        ABANDONED,
+        ERASED
+    }
+
+    private final Storage file;
+    private final MailStorage mail;
+    private final HostedRecords hosts;
+    private final Map<Position, Stage> tries = new LinkedHashMap<>();
+    private boolean hasEnded;
+
+    public Move(Storage file, HostedMail to) {
+        this.file = file;
+        mail = new FileMail(file, OldRecords::upgradeFile);
+        hosts = to.records();
+    }
+
+    /**
+     * It can be repeated, wherever it was cut short. Returns why the hosts have refused the mail, of which they then show no more than
+     * before. Otherwise the file can be deleted.
+     */
+    public Optional<StorageFailure> run(Freezer freezer) throws StorageFailure {
+        var uploaded = new HashMap<Position, byte[]>();
+        file.forEachPage(Section.MARKS, items -> {
+            for (Item item : items) {
+                tries.put(item.name().position(), Stage.values()[Math.clamp(item.version(), 0, 3)]);
+                uploaded.put(item.name().position(), item.body());
+            }
+        });
+        var brought = new ArrayList<byte[]>();
+        for (Position earlier : List.copyOf(tries.keySet())) {
+            Stage stage = tries.get(earlier);
+            if (stage == Stage.FROZEN) {
+                freezer.freeze();
+                // This file may be a copy of a frozen one, and have had mail since, so it is moved again in any case.
+                if (isUnbrokenSince(earlier) && end(earlier)) {
+                    hasEnded = true;
+                    brought.add(uploaded.get(earlier));
+                    continue;
+                }
+            }
+            // This file may be a copy that was made during a move which has ended since.
+            if (stage != Stage.ERASED && (stage != Stage.BEGUN || !hosts.has(Marks.endOfMove(earlier))))
+                abandon(earlier);
+        }
+        if (hosts.isRevoked()) return Optional.of(HostCalls.failure(Refusal.Reason.NOT_ALLOWED));
+        long began = Math.max(hosts.hosts.networkTime() / 1000, hosts.newestEpoch() + 1);
+        Position move = Position.ofMove(began, Platform.current().random().nextLong());
+        note(move, Stage.BEGUN);
+        byte[] extent;
+        long parcels;
+        try (var known = new MovedMail(new Scratch());
+                Rows facts = new Scratch()) {
+            known.load(
+                    hosts,
+                    tries.keySet().stream()
+                            .filter(it -> tries.get(it) == Stage.ERASED)
+                            .toList());
+            brought.forEach(known::addExtent);
+            parcels = upload(move, known, facts);
+            eraseLeftovers(known);
+            extent = known.extent();
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e;
+            tryToAbandon(move);
+            return Optional.of(e);
+        }
+        note(move, Stage.FROZEN, extent);
+        freezer.freeze();
+        // A host's fast clock can date an old break days ahead, and the frozen file cannot wait so long.
+        if (!((isUnbrokenSince(move) || areHeld(move, parcels)) && end(move))) throw StorageFailure.congested();
+        return Optional.empty();
+    }
+
+    /** Whether an earlier try has ended, so that the mailbox has its hosts even if this one is refused. */
+    public boolean hasEnded() {
+        return hasEnded;
+    }
+
+    /** False if it has not ended, and the hosts may have lost its letters. */
+    private boolean isUnbrokenSince(Position move) throws StorageFailure {
+        hosts.hosts.probe();
+        return hosts.hosts.unbrokenSince() < 1000 * move.began() || hosts.has(Marks.endOfMove(move));
+    }
+
+    private boolean areHeld(Position move, long parcels) throws StorageFailure {
+        for (long last = 0; last < parcels; last += Entry.MAX_BATCH)
+            if (!hosts.twoHoldEach(parcelsOf(move, last + 1, Math.min(parcels, last + Entry.MAX_BATCH)))) return false;
+        return true;
+    }
+
+    /** False if it is too old. */
+    private boolean end(Position move) throws StorageFailure {
+        try {
+            hosts.write(List.of(new Item(Marks.endOfMove(move), 0, new byte[0])));
+            return true;
+        } catch (StorageFailure e) {
+            if (e.kind() != StorageFailure.Kind.LATE) throw e;
+            return false;
+        }
+    }
+
+    /** Returns how many parcels it has written. */
+    private long upload(Position move, MovedMail known, Rows rows) throws StorageFailure {
+        var numbers = new AtomicLong();
+        Supplier<Position> next = () -> move.withNumber(numbers.incrementAndGet());
+        var ledger = new Ledger(mail, rows, true, Platform.current().random(), _ -> {});
+        ledger.list(false);
+        var parcels = new AtomicLong();
+        file.forEachPage(Section.PARCELS, items -> {
+            var records = new ArrayList<Item>();
+            for (Item item : items) {
+                Parcel whole = parsed(() -> Parcel.of(item));
+                StoredLetter letter = whole.toLetter(false);
+                List<Fact> derived = ledger.meet(letter);
+                Parcel parcel = known.without(whole).orElse(null);
+                if (parcel == null) continue;
+                Position at = move.withNumber(parcels.incrementAndGet());
+                records.add(
+                        parcel.at(at).after(known.follow(letter.stream(), at)).toItem());
+                for (Fact fact : derived) records.add(FactFormat.toItem(about(at, fact), next));
+                known.onMoving(parcel);
+            }
+            hosts.write(records);
+            hosts.write(known.takeFingerprints(next));
+        });
+        for (Section section : List.of(Section.LABELS, Section.ACKS, Section.DONE)) {
+            file.forEachPage(section, items -> {
+                var records = new ArrayList<Item>();
+                for (Item item : items)
+                    records.add(FactFormat.toItem(about(move, parsed(() -> FactFormat.of(item))), next));
+                hosts.write(records);
+            });
+        }
+        // A torn copy may lack mail that is unread.
+        if (!mail.continuity().restored())
+            file.forEachPage(Section.OWN, items -> hosts.write(List.of(MovedMail.reaches(items, next.get()))));
+        // The reader of a file that has moved before may have acknowledged whatever else this one has.
+        if (mail.continuity().isNews() || (known.hasHadMove() && parcels.get() > 0))
+            hosts.write(List.of(new Item(Marks.RESTORED, hosts.hosts.networkTime(), new byte[0])));
+        return parcels.get();
+    }
+
+    /** An earlier release's move showed each parcel at once, and wrote its fingerprints later. One that was cut short has left twins. */
+    private void eraseLeftovers(MovedMail known) throws StorageFailure {
+        hosts.forEachPage(Section.PARCELS, items -> {
+            var twins = new ArrayList<Name>();
+            for (Item item : items) {
+                if (item.name().position().isMoved() || !HostedLetters.isLetter(item.version())) continue;
+                if (known.isMoving(parsed(() -> Parcel.of(item)))) twins.add(item.name());
+            }
+            hosts.erase(twins);
+        });
+    }
+
+    private static Fact about(Position letter, Fact fact) {
+        return switch (fact) {
+            case Fact.Pick it -> new Fact.Pick(letter, it.stream(), it.ballot(), it.count(), it.copies());
+            case Fact.Skip it -> new Fact.Skip(letter, it.stream(), it.ranges());
+            case Fact.Label it -> new Fact.Label(letter, it.label(), it.stream(), it.last(), it.at(), it.after());
+            default -> fact;
+        };
+    }
+
+    private void tryToAbandon(Position move) {
+        try {
+            abandon(move);
+        } catch (StorageFailure e) {
+            LoggerFactory.getLogger("mail")
+                    .warn("Mail that could not move uses the token's quota until the next move. {}", e.getMessage());
+        }
+    }
+
+    /** The newest letters go first, so that what is left has no gap, and is found again. */
+    private void abandon(Position move) throws StorageFailure {
+        note(move, Stage.ABANDONED);
+        var held = new ArrayList<Name>();
+        for (long last = 0; last == 0 || held.contains(parcelOf(move, last)); last += Entry.MAX_BATCH)
+            held.addAll(hosts.heldAmong(parcelsOf(move, last + 1, last + Entry.MAX_BATCH)));
+        hosts.erase(held.reversed());
+        hosts.forEachPage(
+                Section.MOVED,
+                items -> hosts.erase(items.stream()
+                        .map(Item::name)
+                        .filter(it -> it.position().withNumber(0).equals(move))
+                        .toList()));
+        note(move, Stage.ERASED);
+    }
+
+    private static List<Name> parcelsOf(Position move, long first, long last) {
+        return LongStream.rangeClosed(first, last)
+                .mapToObj(number -> parcelOf(move, number))
+                .toList();
+    }
+
+    private static Name parcelOf(Position move, long number) {
+        return new Name(Section.PARCELS, move.withNumber(number));
+    }
+
+    private void note(Position move, Stage stage) throws StorageFailure {
+        note(move, stage, new byte[0]);
+    }
+
+    private void note(Position move, Stage stage, byte[] extent) throws StorageFailure {
+        file.write(List.of(new Item(Marks.endOfMove(move), stage.ordinal(), extent)));
+        tries.put(move, stage);
+    }
+
+    @FunctionalInterface
+    private interface Parser<T> {
+        T parse() throws Malformed;
+    }
+
+    private static <T> T parsed(Parser<T> parser) throws StorageFailure {
+        try {
+            return parser.parse();
+        } catch (Malformed e) {
+            throw StorageFailure.unreadable(e);
+        }
+    }
+}
