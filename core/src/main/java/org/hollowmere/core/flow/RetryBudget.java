@@ -3,11 +3,11 @@ package org.hollowmere.core.flow;
 import org.hollowmere.core.time.Timers;
 
 /**
- * Limits the retries to one peer to a fraction of the first tries, so that they cannot multiply its load (as in Finagle
- * and gRPC). Hedged requests are optional, and stop as soon as half of the budget is spent.
+ * Limits the retries to one peer to a fraction of what has arrived, so that they cannot multiply its load (as in
+ * gRPC). Hedged requests are optional, and stop as soon as half of the budget is spent.
  */
 public final class RetryBudget {
-    private static final double RETRIES_PER_FIRST_TRY = 0.2;
+    private static final double RETRIES_PER_SUCCESS = 0.2;
 
     /** So that a destination that sends little can still find a route that works. */
     private static final double RETRIES_PER_SECOND = 0.2;
@@ -21,8 +21,8 @@ public final class RetryBudget {
         saved = new TokenBucket(timers, RETRIES_PER_SECOND, MAX_SAVED);
     }
 
-    public void onFirstTry() {
-        saved.deposit(RETRIES_PER_FIRST_TRY);
+    public void onSuccess() {
+        saved.deposit(RETRIES_PER_SUCCESS);
     }
 
     /** Charges extra for a large retry. The balance may become negative, down to minus its maximum. */

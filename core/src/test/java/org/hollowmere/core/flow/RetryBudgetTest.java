@@ -10,10 +10,10 @@ class RetryBudgetTest {
     private final RetryBudget budget = new RetryBudget(timers);
 
     @Test
-    void retriesAreAShareOfFirstTries() {
+    void retriesAreAShareOfSuccesses() {
         int retries = 0;
         for (int i = 0; i < 1_000; i++) {
-            budget.onFirstTry();
+            budget.onSuccess();
             while (budget.takeRetry()) retries++;
         }
         assertThat(retries).isBetween(200, 220);

@@ -106,6 +106,7 @@ public final class PeerFlow {
 
     public void onArrived(Lease lease) {
         arrivedAt = timers.now();
+        retries.onSuccess();
         retryQueue.onAnswered();
         Gateway gateway = gateways.get(lease.id());
         if (gateway != null) gateway.goneUntil = Long.MIN_VALUE;

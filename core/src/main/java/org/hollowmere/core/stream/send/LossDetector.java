@@ -177,7 +177,6 @@ final class LossDetector {
         slices.forEach(sendBuffer::onSent);
         if (!wantsAnswer) return;
         awaited++;
-        if (timeouts == 0 && !slices.isEmpty()) peer.get().retries.onFirstTry();
         route.inFlight++;
         checkAt = Math.min(checkAt, overdueAt(datagram, env.load().queueDelayMillis()));
     }
