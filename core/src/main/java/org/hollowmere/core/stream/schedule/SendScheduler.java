@@ -183,12 +183,13 @@ public final class SendScheduler {
         return Math.max(lane(lane).bytesPerSecond(), CellFormat.MAX_DATAGRAM);
     }
 
-    /** The rate by which a queue may grow: what the lane has just sent, or after a pause what the line is known to carry. */
+    /**
+     * The rate by which a queue may grow: what the line is known to carry, or what the lane has just sent if that is less. A
+     * wide tunnel takes seconds of a narrow line at once, so the lane's own rate can be far too high.
+     */
     double knownPerSecond(Lane lane) {
-        double measured = measuredPerSecond(lane);
-        if (Double.isFinite(measured)) return Math.min(measured, mostPerSecond());
-        return Math.min(
-                Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND), mostPerSecond());
+        double ofLine = Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND);
+        return Math.min(Math.min(ofLine, measuredPerSecond(lane)), mostPerSecond());
     }
 
     int firstBytesToPeer() {
