@@ -98,8 +98,9 @@ final class Liveness {
         keepaliveMissed = false;
     }
 
-    void onAcked() {
-        lossy |= probes > 1;
+    /** Under load, it took several probes because they were late, and not because they were lost. */
+    void onAcked(boolean loaded) {
+        lossy |= probes > 1 && !loaded;
         probes = 0;
     }
 

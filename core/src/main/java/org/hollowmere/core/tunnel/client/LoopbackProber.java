@@ -60,7 +60,9 @@ final class LoopbackProber {
 
     void suspect(OwnedTunnel tunnel) {
         History history = tunnel.probeHistory;
-        if (env.now() >= history.passedAt + history.backoff) test(tunnel);
+        // While answers are late, that is the likelier cause of a silence.
+        long backoff = circuits.latenessMillis() > 0 ? MAX_BACKOFF_MILLIS : history.backoff;
+        if (env.now() >= history.passedAt + backoff) test(tunnel);
     }
 
     void onStallEnded(OwnedTunnel tunnel) {
