@@ -28,12 +28,14 @@ final class EventReader {
     }
 
     private final List<String> regions;
+    private final List<String> lines;
     private final List<Event> events = new ArrayList<>();
     private final List<Surge> surges = new ArrayList<>();
     private final List<Starvation> starvations = new ArrayList<>();
 
-    EventReader(List<Region> regions) {
-        this.regions = regions.stream().map(region -> "region:" + region.name()).toList();
+    EventReader(Scenario.Network network) {
+        lines = network.lines().stream().map(line -> "line:" + line.name()).toList();
+        regions = network.regions().stream().map(region -> "region:" + region.name()).toList();
     }
 
     List<Event> events() {
@@ -103,16 +105,16 @@ final class EventReader {
             case "hot_hosts" -> Who.HOT_HOSTS;
             case "hot_floodfills" -> Who.HOT_FLOODFILLS;
             case "sleepers" -> Who.SLEEPERS;
-            default -> Who.REGION;
+            default -> lines.contains(name) ? Who.LINE : Who.REGION;
         };
         if (who == Who.REGION && !regions.contains(name)) {
             throw in.error(
                     "who",
                     "must be one of any, floodfills, hot_hosts, hot_floodfills, sleepers, "
-                            + String.join(", ", regions));
+                            + String.join(", ", regions) + ", " + String.join(", ", lines));
         }
         double amount = isCount ? in.whole("count", 0, Integer.MAX_VALUE) : in.share("share");
-        return new Pick(who, regions.indexOf(name), amount, isCount, in.has("over_s") ? in.duration("over_s") : 0);
+        return new Pick(who, regions.indexOf(name), name.replaceFirst("line:", ""), amount, isCount, in.has("over_s") ? in.duration("over_s") : 0);
     }
 
     private static Change.Degrade degrade(Fields in) throws BadScenario {
