@@ -11,14 +11,17 @@ import org.hollowmere.core.wire.Malformed;
  * routers, and a router that is slow to join asks for more answers.
  */
 public final class VerifiedRouterInfos implements MembershipSync.RouterInfoReader {
-    private static final long REMEMBER_MILLIS = 60_000;
+    private static final long REMEMBER_MILLIS = 300_000;
+
+    /** About as many as a sample of relays holds anyway. */
+    private static final int CAPACITY = 6 * MembershipSync.MAX_RELAYS;
 
     private final MembershipSync.RouterInfoReader verifier;
     private final ExpiringMap<ByteBuffer, RouterInfo> verified;
 
     public VerifiedRouterInfos(Timers timers, MembershipSync.RouterInfoReader verifier) {
         this.verifier = verifier;
-        verified = new ExpiringMap<>(timers, REMEMBER_MILLIS, MembershipSync.MAX_RELAYS);
+        verified = new ExpiringMap<>(timers, REMEMBER_MILLIS, CAPACITY);
     }
 
     @Override

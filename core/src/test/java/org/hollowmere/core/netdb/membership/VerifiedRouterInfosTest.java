@@ -30,6 +30,17 @@ class VerifiedRouterInfosTest {
     }
 
     @Test
+    void soAreThoseOfSeveralFullLists() throws Malformed {
+        int relays = 4 * MembershipSync.MAX_RELAYS;
+        for (int i = 0; i < 2 * relays; i++) {
+            Endpoint at = Endpoint.ipv4(1 + i % relays, 1);
+            reader.read(RouterInfo.introduction(new Seed(new byte[32]), at, crypto).toBytes());
+        }
+
+        assertThat(checks).isEqualTo(relays);
+    }
+
+    @Test
     void aChangeToAnyByteOfAKnownOneIsRefused() throws Malformed {
         reader.read(card.toBytes().clone());
 

@@ -192,10 +192,10 @@ public final class MembershipGossip {
     }
 
     private void sync(Contact peer, boolean ofRound) {
-        boolean wantsRelays = env.now() - listAskedAt + interval > listInterval();
+        boolean wantsRelays = (ofRound || table.isSmall()) && env.now() - listAskedAt + interval > listInterval();
         if (wantsRelays) listAskedAt = env.now();
         // In a large table one list alone would overlap no other.
-        if (wantsRelays && ofRound && !table.isSmall()) fetchLists(1);
+        if (wantsRelays && !table.isSmall()) fetchLists(1);
         boolean itsList = wantsRelays && (table.isSmall() || !table.holds(peer));
         boolean samples = ofRound && isThrifty() && env.now() < compareAllAt;
         SyncClient.Listener listener = report -> {
@@ -211,8 +211,9 @@ public final class MembershipGossip {
     private long listInterval() {
         if (isThrifty() && relays.isFull()) return THRIFTY_LIST_INTERVAL_MILLIS;
         boolean calm = localInfo.isFloodfill() || isThrifty() || (interval >= MAX_INTERVAL_MILLIS && !table.isSmall());
-        if (!calm || !relays.isWide()) return 0;
-        if (relays.isThin()) return MAX_INTERVAL_MILLIS;
+        if (!relays.isWide() || (!calm && (table.isSmall() || relays.isThin()))) return 0;
+        // A group of lists takes more CPU than a second of all else, and an outage hurries every router's rounds.
+        if (!calm || relays.isThin()) return MAX_INTERVAL_MILLIS;
         return isThrifty() ? THRIFTY_LIST_INTERVAL_MILLIS : LIST_INTERVAL_MILLIS;
     }
 

@@ -27,6 +27,7 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -48,6 +49,8 @@ class FullTableTest {
     private final Map<Endpoint, RouterInfo> relayInfos = new HashMap<>();
     private final List<Peer> cards =
             Stream.generate(this::addFloodfill).limit(FLOODFILLS).toList().subList(0, 20);
+
+    private int listsServed;
 
     FullTableTest() {
         for (int i = 0; i < RELAYS; i++) {
@@ -187,6 +190,27 @@ class FullTableTest {
         assertThat(laptop.netDb().knowsNearlyAllRelays()).isFalse();
     }
 
+    /** Each costs milliseconds of CPU, at every router at once, and just when they all need it to repair tunnels. */
+    @Test
+    void anOutageMakesARelayFetchAndMergeFewLists() {
+        Machine relay = network.join(cards.stream().map(card -> card.routerInfo).toList());
+        network.run(60_000);
+        List<Endpoint> dying = List.copyOf(peers.keySet()).subList(FLOODFILLS * 4 / 5, FLOODFILLS);
+        dying.forEach(network::evict);
+        listsServed = 0;
+
+        int merges = 0;
+        for (Endpoint dead : dying) {
+            truth.remove(Objects.requireNonNull(peers.get(dead)).routerInfo);
+            List<RelayList.Entry> before = relay.netDb().relays().candidates();
+            network.run(125);
+            if (!relay.netDb().relays().candidates().equals(before)) merges++;
+        }
+
+        assertThat(listsServed).isBetween(3, 15);
+        assertThat(merges).isBetween(1, 12);
+    }
+
     private Machine start() {
         Machine laptop = laptop();
         millisToJoin(laptop);
@@ -312,6 +336,7 @@ class FullTableTest {
 
         @Override
         protected Answer answer(Endpoint asker, Question question) {
+            if (question.wantsRelays()) listsServed++;
             ShortIds ids = question.ids();
             wasAskedForEntries |= ids != null && !ids.wanted().isEmpty();
             var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
