@@ -31,6 +31,15 @@ final class Lateness {
     private int lastMedian;
     private int millis;
     private int lastSpread;
+    private int margin;
+    private final org.hollowmere.core.time.LastingLag lag = new org.hollowmere.core.time.LastingLag();
+    long lastLag, laggedAt = Long.MIN_VALUE; void onLag(long millis) { if (Math.min(lastLag, millis) >= Integer.getInteger("lag", 3)) laggedAt = timers.now(); lastLag = millis; }
+    boolean lags() { return timers.now() < laggedAt + 60_000; }
+    private int early;
+    int early() { return timers.now() < countedAt + FADES_IN_MILLIS ? early : 0; }
+    private long strainedAt = Long.MIN_VALUE;
+    int marginMillis() { return timers.now() < countedAt + FADES_IN_MILLIS ? margin : 0; }
+    boolean wasStrained() { return org.hollowmere.core.time.X.d ? lags() || wasRecent() || (org.hollowmere.core.time.X.a && timers.now() < strainedAt + 60_000) : timers.now() < strainedAt + 30_000 || wasRecent(); }
     private long unevenAt = Long.MIN_VALUE;
 
     Lateness(Timers timers) {
@@ -61,6 +70,13 @@ final class Lateness {
         int[] sorted = votes.values().toArray();
         Arrays.sort(sorted);
         int median = Math.min(sorted[(sorted.length - 1) / 2], MAX_MILLIS);
+        int quartile = sorted[(sorted.length - 1) * 3 / 4];
+        long faded = Math.max(0, margin - margin * lasted / FADES_IN_MILLIS);
+        margin = (int) Math.min(Math.max(faded, quartile < (org.hollowmere.core.time.X.c ? 35 : 60) ? 0 : 3L * quartile), MAX_MILLIS);
+        if (margin < 60) margin = 0;
+        early = (int) Math.max(early - early * lasted / FADES_IN_MILLIS, Math.min(median, lastMedian) < 30 ? 0 : Math.min(median, lastMedian));
+        if (early < 10) early = 0;
+        if (margin > 0) strainedAt = timers.now();
         // One stall of our own line makes one round late.
         int lasting = Math.min(median, lastMedian);
         int next = (int) Math.max(lasting, millis - millis * lasted / FADES_IN_MILLIS);

@@ -194,6 +194,7 @@ public final class Links {
     /** Takes how late the router's thread runs its timers, so that this is not mistaken for a narrow uplink. */
     public void reportLag(long millis) {
         context.capacity().reportLag(millis);
+        context.lateness().onLag(millis);
     }
 
     /** Stops measuring the uplink by these neighbours, which would keep their links open. */
@@ -278,10 +279,12 @@ public final class Links {
      */
     public long latenessMillis() {
         Lateness most = context.lateness();
-        return most.wasRecent() ? Math.max(most.millis(), context.slow().worstMillis()) : 0;
+        if (org.hollowmere.core.time.X.d && !most.wasRecent()) return most.lags() ? Math.max(org.hollowmere.core.time.X.dead ? 20 : 0, most.marginMillis() / 3) : 0;
+        return most.wasRecent() ? Math.max(most.millis(), context.slow().worstMillis()) : org.hollowmere.core.time.X.early ? most.marginMillis() / 3 : 0;
     }
 
     /** Whether some neighbours are so much later than others that our own line cannot be the cause. */
+    public long strain() { return Math.max(latenessMillis(), 0); }
     public boolean isLatenessUneven() {
         return context.lateness().wasUneven();
     }
@@ -296,7 +299,7 @@ public final class Links {
      * time. Whoever would take silence for death must wait several times that much longer.
      */
     public long worstDelayMillis() {
-        return Math.max(2L * context.lateness().millis(), context.slow().worstMillis());
+        return Math.max(org.hollowmere.core.time.X.quart ? context.lateness().marginMillis() : 0, Math.max(2L * context.lateness().millis(), context.slow().worstMillis()));
     }
 
     /** About how much longer than usual a link that we dialled takes to fail just now. */

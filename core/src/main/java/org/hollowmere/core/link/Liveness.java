@@ -62,6 +62,7 @@ final class Liveness {
     private long sentAt;
     private long probedAt;
     private int probes;
+    private int weight = 1;
     private int silentProbes;
     private boolean keepaliveMissed;
 
@@ -103,16 +104,18 @@ final class Liveness {
         if (!probe) return;
         probedAt = now;
         probes++;
-        silentProbes += lateness > 0 ? WEIGHT_IF_LATE : 1;
+        weight = lateness > 0 ? WEIGHT_IF_LATE : 1;
+        silentProbes += weight;
     }
 
+    boolean isSilentSuspect() { return isSuspect() && silentProbes > 0; }
     boolean isSuspect() {
         return probes >= PROBES_TO_SUSPECT;
     }
 
     /** True at exactly one probe in each period of silence. */
     boolean hasOutlastedAStall() {
-        return silentProbes == STALL_PROBES;
+        return silentProbes >= STALL_PROBES && silentProbes - weight < STALL_PROBES;
     }
 
     boolean hasFailed(boolean proven, boolean held) {
@@ -123,10 +126,10 @@ final class Liveness {
     }
 
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */
-    long nextProbeAt(int timeout, int lateness) {
+    long nextProbeAt(int timeout, int lateness, int margin) {
         if (lateness > 0)
             return probedAt + WEIGHT_IF_LATE * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Lateness.MAX_MILLIS);
-        return probedAt + (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS));
+        return probedAt + margin + (org.hollowmere.core.time.X.back ? weight : 1) * (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS));
     }
 
     /** When a keepalive is overdue, on a link that is wanted but waits for no ack. */

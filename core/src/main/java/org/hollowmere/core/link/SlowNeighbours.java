@@ -31,6 +31,8 @@ final class SlowNeighbours {
     private final Timers timers;
     private final Internet internet;
     private final ExpiringMap<Endpoint, Delay> delays;
+    private final ExpiringMap<Endpoint, Delay> margins;
+    int marginMillis(Endpoint e) { Delay d = margins.get(e); return d == null ? 0 : d.fadedPeak(timers.now()); }
     private long countedAt = Long.MIN_VALUE;
     private int commonMillis;
     private long severeAt = Long.MIN_VALUE;
@@ -38,10 +40,12 @@ final class SlowNeighbours {
     SlowNeighbours(Timers timers, Internet internet) {
         this.timers = timers;
         this.internet = internet;
+        margins = new ExpiringMap<>(timers, REMEMBER_MILLIS, 256);
         delays = new ExpiringMap<>(timers, REMEMBER_MILLIS, MAX_REMEMBERED);
     }
 
     void onAnswer(Endpoint from, long lateMillis) {
+        if (org.hollowmere.core.time.X.own) { int m = marginMillis(from); if (lateMillis >= 50 && 2 * lateMillis > m) margins.put(from, new Delay(0, 0, (int) Math.min(1000, 2 * lateMillis), timers.now())); }
         int late = ifLate(lateMillis);
         Delay known = delays.get(from);
         if (late == 0 && (known == null || known.latest == 0)) return;

@@ -154,6 +154,7 @@ public final class Publication {
         long unasked = ACKS_NEEDED
                 - replicas.stream().filter(replica -> !replica.suspected).count();
         for (Replica replica : due) {
+            if (org.hollowmere.core.time.X.repl && unasked <= -ACKS_NEEDED && table.isLarge() && replica.suspected && env.now() < replica.sentAt + 30_000) continue;
             replica.recordResent = replica.suspected && replica.sentVersion != newest.version() && unasked-- > 0;
             send(replica, record, askedForAck.contains(replica));
         }

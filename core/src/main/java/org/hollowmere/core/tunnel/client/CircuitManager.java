@@ -92,7 +92,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        budget = new BuildBudget(env.timers(), links::latenessMillis, this::buildsUnderWay);
+        budget = new BuildBudget(env.timers(), links::strain, this::buildsUnderWay);
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);

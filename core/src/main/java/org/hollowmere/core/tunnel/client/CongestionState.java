@@ -73,12 +73,12 @@ public final class CongestionState {
 
     /** Whether a first try is likely enough to be lost that a hedged copy is worth its bytes. */
     public boolean hasFailedRecently() {
-        return timers.now() - failedAt < FAILURE_MEMORY_MILLIS;
+        return !(org.hollowmere.core.time.X.nocopy && hasEverFailed) && timers.now() - failedAt < FAILURE_MEMORY_MILLIS;
     }
 
     /** The same, but a start alone does not count. */
     public boolean hasSeenFailureRecently() {
-        return hasEverFailed && hasFailedRecently();
+        return hasEverFailed && timers.now() - failedAt < FAILURE_MEMORY_MILLIS;
     }
 
     /** Takes the queue that each tunnel in use has last reported. */

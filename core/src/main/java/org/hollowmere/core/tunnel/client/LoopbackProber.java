@@ -59,7 +59,7 @@ final class LoopbackProber {
 
     void suspect(OwnedTunnel tunnel) {
         History history = tunnel.probeHistory;
-        if (env.now() >= history.passedAt + history.backoff) test(tunnel);
+        if (env.now() >= history.passedAt + (org.hollowmere.core.time.X.b && circuits.latenessMillis() > 0 ? 30_000 : history.backoff)) test(tunnel);
     }
 
     /** False if the datagram is not a loop's. */
@@ -93,6 +93,8 @@ final class LoopbackProber {
     private void test(OwnedTunnel suspect) {
         if (suspect.probeHistory.underTest) return;
         List<OwnedTunnel> partners = partnersOf(suspect);
+        if (org.hollowmere.core.time.X.loop && suspect.isStalled()) return;
+        if (org.hollowmere.core.time.X.loop && suspect.isInService() && partners.isEmpty()) suspect.health.probe();
         if (!suspect.isInService() || partners.isEmpty()) return;
         OwnedTunnel partner = partners.get(suspect.probeHistory.strikes % partners.size());
         var out = (OutboundTunnel) (suspect.circuit.inbound ? partner : suspect);
@@ -118,6 +120,8 @@ final class LoopbackProber {
         OwnedTunnel suspect = loop.suspect;
         History history = suspect.probeHistory;
         history.underTest = false;
+        if (org.hollowmere.core.time.X.loop && (suspect.isStalled() || suspect.circuit.isClosed())) return;
+        if (org.hollowmere.core.time.X.loop && (loop.partner.isStalled() || (!loop.partner.isInService() && !loop.partner.probeHistory.droppedInDoubt))) { if (history.passedAt < loop.sentAt) test(suspect); return; }
         if (history.passedAt >= loop.sentAt) {
             testPartnerOf(loop);
             return;
@@ -151,6 +155,7 @@ final class LoopbackProber {
                 .serving().stream()
                         .filter(partner ->
                                 suspect.circuit.inbound ? mayLoop(partner, suspect) : mayLoop(suspect, partner))
+                        .filter(partner -> !org.hollowmere.core.time.X.loop || !partner.isStalled())
                         .sorted(Comparator.comparingLong((OwnedTunnel partner) -> partner.probeHistory.passedAt)
                                 .reversed())
                         .toList();
