@@ -59,6 +59,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final Selector selector = Selector.open();
     private final Timers timers = new Timers(Deadline.monotonicClock());
     private final LagMeter lag = new LagMeter(timers.now());
+    private final LagMeter coreWait = new LagMeter(timers.now());
     // Bounded by its callers: each has a fixed number of tasks outstanding.
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -232,6 +233,7 @@ public final class RouterLoop implements Executor, Reactor {
         beginTurn();
         readWhatWasLeft();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
+        if (coreWait.sample(wait > 0 ? due : Timers.NEVER, now())) router.reportCoreWait(coreWait.take(now()));
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
         long next = finishTurn();

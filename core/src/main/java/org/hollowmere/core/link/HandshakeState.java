@@ -55,6 +55,12 @@ final class HandshakeState {
         if (budget != null) budget.add(bytes);
     }
 
+    /** A dial that backs off borrows as much as one that does not, so that backing off leaves no more for other dials. */
+    void forgoInitiations(int count) {
+        for (int i = 0; i < count && budget != null && budget.covers(Packets.INITIATION_SIZE); i++)
+            budget.spend(Packets.INITIATION_SIZE);
+    }
+
     void liftBudget() {
         budget = null;
     }

@@ -20,10 +20,10 @@ final class Holds {
         return ordinary > 0 || quiet > 0 || (ofDialler & Packets.HELD) != 0;
     }
 
-    /** The {@link #FLAGS} to send. While the router is {@code alert}, its quiet holds count as ordinary ones. */
-    int flags(boolean alert) {
+    /** The {@link #FLAGS} to send. While the router is {@code sparing}, its ordinary holds count as quiet ones. */
+    int flags(boolean sparing) {
         if (!any()) return 0;
-        boolean isQuiet = ordinary == 0 && (quiet > 0 ? !alert : (ofDialler & Packets.QUIET) != 0);
+        boolean isQuiet = sparing || (ordinary == 0 && (quiet > 0 || (ofDialler & Packets.QUIET) != 0));
         return Packets.HELD | (isQuiet ? Packets.QUIET : 0);
     }
 }

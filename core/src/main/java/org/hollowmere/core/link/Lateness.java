@@ -17,6 +17,9 @@ final class Lateness {
     /** With this, a dead neighbour is still given up in 15 s, and a build is answered in 20. */
     static final int MAX_MILLIS = 2_000;
 
+    /** Less than this is ordinary on Wi-Fi. */
+    static final int NOTABLE_MILLIS = 60;
+
     private static final int UNEVEN_FROM_MILLIS = 1_000;
     private static final long ROUND_MILLIS = 500;
     private static final long FADES_IN_MILLIS = 8_000;
@@ -30,6 +33,7 @@ final class Lateness {
     private long lateAt = Long.MIN_VALUE;
     private int lastMedian;
     private int millis;
+    private int quartile;
     private int lastSpread;
     private long unevenAt = Long.MIN_VALUE;
 
@@ -41,6 +45,11 @@ final class Lateness {
     /** By how much a typical round trip is too long, or 0 if that is too little to matter. */
     int millis() {
         return timers.now() < countedAt + FADES_IN_MILLIS ? millis : 0;
+    }
+
+    /** By how much a quarter of them have lately been late. The busiest relays fall behind first, so this is the earlier sign. */
+    int quartileMillis() {
+        return timers.now() < countedAt + FADES_IN_MILLIS ? quartile : 0;
     }
 
     /** Whether most neighbours have been late in the last minute. */
@@ -61,6 +70,8 @@ final class Lateness {
         int[] sorted = votes.values().toArray();
         Arrays.sort(sorted);
         int median = Math.min(sorted[(sorted.length - 1) / 2], MAX_MILLIS);
+        int upper = Math.min(sorted[(sorted.length - 1) * 3 / 4], MAX_MILLIS);
+        quartile = (int) Math.max(upper, quartile - Math.ceilDiv(quartile * lasted, FADES_IN_MILLIS));
         // One stall of our own line makes one round late.
         int lasting = Math.min(median, lastMedian);
         int next = (int) Math.max(lasting, millis - millis * lasted / FADES_IN_MILLIS);

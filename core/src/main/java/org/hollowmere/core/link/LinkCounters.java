@@ -21,6 +21,7 @@ final class LinkCounters {
     long migrations;
     long failures;
     long evictions;
+    long secondsLoaded;
 
     void addTo(Map<String, Long> into) {
         into.merge("packets_sent", packetsSent, Long::sum);
@@ -40,5 +41,6 @@ final class LinkCounters {
         into.merge("link_migrations", migrations, Long::sum);
         into.merge("link_failures", failures, Long::sum);
         into.merge("link_evictions", evictions, Long::sum);
+        into.merge("seconds_loaded", secondsLoaded, Long::sum);
     }
 }

@@ -96,8 +96,7 @@ public final class Links {
                 capacity,
                 new LinkRtt.Ensemble(),
                 new LineDelay(timers, table, id),
-                new Lateness(timers),
-                new SlowNeighbours(timers, internet),
+                new Load(timers, internet),
                 new BlackHoleDetector(),
                 memory,
                 table,
@@ -192,9 +191,11 @@ public final class Links {
         context.capacity().checkOnlyUnderLoad();
     }
 
-    /** Takes how late the router's thread runs its timers, so that this is not mistaken for a narrow uplink. */
+    /** Takes how late the router's thread runs its timers. That is a sign of load, and must not be mistaken for a narrow uplink. */
     public void reportLag(long millis) {
+        context.load().lag().onReport(millis);
         context.capacity().reportLag(millis);
+        if (context.load().isHigh()) counters.secondsLoaded++;
     }
 
     /** Stops measuring the uplink by these neighbours, which would keep their links open. */
@@ -278,36 +279,8 @@ public final class Links {
         return context.lineDelay().patienceMillis();
     }
 
-    /**
-     * By how much relays' answers are late, up to 4 s, or 0. Whoever is late should do less. Only most neighbours can begin
-     * that. The busiest few then decide it for up to a minute, since they recover last, and most tunnels pass one of them.
-     */
-    public long latenessMillis() {
-        Lateness most = context.lateness();
-        return most.wasRecent() ? Math.max(most.millis(), context.slow().worstMillis()) : 0;
-    }
-
-    /** Whether some neighbours are so much later than others that our own line cannot be the cause. */
-    public boolean isLatenessUneven() {
-        return context.lateness().wasUneven();
-    }
-
-    /** Whether two neighbours have been so late in the last minute that messages would time out, and not just be slow. */
-    public boolean wasLatenessSevere() {
-        return context.slow().wasSevere();
-    }
-
-    /**
-     * By how much a live router's answer may be late, to judge by the slowest neighbours: up to 4 s, or 0 if they are in
-     * time. Whoever would take silence for death must wait several times that much longer.
-     */
-    public long worstDelayMillis() {
-        return Math.max(2L * context.lateness().millis(), context.slow().worstMillis());
-    }
-
-    /** About how much longer than usual a link that we dialled takes to fail just now. */
-    public long failureDelayMillis() {
-        return Liveness.failureDelayMillis(worstDelayMillis());
+    public Load load() {
+        return context.load();
     }
 
     /** Tests our line once more, without showing our address to anybody new. */

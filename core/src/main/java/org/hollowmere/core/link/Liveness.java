@@ -22,8 +22,8 @@ final class Liveness {
      */
     private static final int HELD_PROBES_TO_FAIL = 18;
 
-    /** While answers are late, one probe stands for so many, and waits as long as they would and that much more. */
-    private static final int WEIGHT_IF_LATE = 3;
+    /** A slow probe stands for so many, and waits as long as they would. While answers are late, it waits that much more. */
+    private static final int SLOW_PROBE_WEIGHT = 3;
 
     private static final int RESPONDER_KEEPALIVE_MILLIS = 2_500;
 
@@ -63,7 +63,11 @@ final class Liveness {
     private long probedAt;
     private int probes;
     private int silentProbes;
+    private int weight = 1;
     private boolean keepaliveMissed;
+
+    /** Whether an answer has ever taken several probes. */
+    private boolean lossy;
 
     Liveness(boolean dialler, long now) {
         this.dialler = dialler;
@@ -72,7 +76,7 @@ final class Liveness {
     }
 
     static long failureDelayMillis(long lateness) {
-        return HELD_PROBES_TO_FAIL / WEIGHT_IF_LATE * Math.min(lateness, Lateness.MAX_MILLIS);
+        return HELD_PROBES_TO_FAIL / SLOW_PROBE_WEIGHT * Math.min(lateness, Lateness.MAX_MILLIS);
     }
 
     long heardAt() {
@@ -95,15 +99,26 @@ final class Liveness {
     }
 
     void onAcked() {
+        lossy |= probes > 1;
         probes = 0;
     }
 
-    void onSent(boolean probe, int lateness, long now) {
+    void onSent(long now) {
         sentAt = now;
-        if (!probe) return;
+    }
+
+    /**
+     * Once a neighbour is suspected, traffic has moved, and further probes only decide whether it is dead. So they back off,
+     * unless they may be lost by chance or on our own line. Returns how many probes this one saves.
+     */
+    int onProbed(boolean late, boolean othersAnswer, int allowed, long now) {
+        boolean backsOff = isSuspect() && silentProbes > 0 && othersAnswer && !lossy;
+        if (late) weight = SLOW_PROBE_WEIGHT;
+        else weight = backsOff ? Math.clamp(allowed - silentProbes, 1, SLOW_PROBE_WEIGHT) : 1;
         probedAt = now;
         probes++;
-        silentProbes += lateness > 0 ? WEIGHT_IF_LATE : 1;
+        silentProbes += weight;
+        return weight - 1;
     }
 
     boolean isSuspect() {
@@ -112,21 +127,24 @@ final class Liveness {
 
     /** True at exactly one probe in each period of silence. */
     boolean hasOutlastedAStall() {
-        return silentProbes == STALL_PROBES;
+        return silentProbes >= STALL_PROBES && silentProbes - weight < STALL_PROBES;
+    }
+
+    int probesAllowed(boolean proven, boolean held) {
+        if (proven && !dialler) return RESPONDER_PROBES_TO_FAIL;
+        return proven && held && !keepaliveMissed ? HELD_PROBES_TO_FAIL : PROBES_TO_FAIL;
     }
 
     boolean hasFailed(boolean proven, boolean held) {
-        int allowed = PROBES_TO_FAIL;
-        if (proven && !dialler) allowed = RESPONDER_PROBES_TO_FAIL;
-        else if (proven && held && !keepaliveMissed) allowed = HELD_PROBES_TO_FAIL;
-        return silentProbes >= allowed || probes >= PROBES_WITHOUT_ACK;
+        return silentProbes >= probesAllowed(proven, held) || probes >= PROBES_WITHOUT_ACK;
     }
 
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */
     long nextProbeAt(int timeout, int lateness) {
         if (lateness > 0)
-            return probedAt + WEIGHT_IF_LATE * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Lateness.MAX_MILLIS);
-        return probedAt + (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS));
+            return probedAt + SLOW_PROBE_WEIGHT * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Lateness.MAX_MILLIS);
+        if (probes == 1) return probedAt + timeout;
+        return probedAt + (long) weight * Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS);
     }
 
     /** When a keepalive is overdue, on a link that is wanted but waits for no ack. */

@@ -55,6 +55,12 @@ public interface Router {
     void reportLag(long millis);
 
     /**
+     * Reports the lag of only those timers for which the thread had slept, as often. That is the wait for a core that other
+     * processes have filled, and none of the router's own work.
+     */
+    void reportCoreWait(long millis);
+
+    /**
      * Offers only this much of the uplink, and refuses the tunnels that do not fit. Those already accepted keep their
      * reservations, so call it every few seconds, for the sending rate to follow as they end.
      */

@@ -190,6 +190,11 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     @Override
+    public void reportCoreWait(long millis) {
+        router.reportCoreWait(millis);
+    }
+
+    @Override
     public void limitUplink(int kbit) {
         router.limitUplink(kbit);
     }

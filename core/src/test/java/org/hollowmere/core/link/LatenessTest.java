@@ -18,11 +18,11 @@ class LatenessTest {
         talk(2_000);
         delay(4, 800);
         talk(4_000);
-        assertThat(router.links.latenessMillis()).isBetween(700L, 900L);
+        assertThat(router.links.load().latenessMillis()).isBetween(700L, 900L);
 
         delay(4, 0);
         talk(20_000);
-        assertThat(router.links.latenessMillis()).isZero();
+        assertThat(router.links.load().latenessMillis()).isZero();
     }
 
     @Test
@@ -33,6 +33,43 @@ class LatenessTest {
         assertThat(talk(4_000)).isZero();
     }
 
+    /** Each false alarm would send its probes to just those who have no time for them. */
+    @Test
+    void butTheyDoMakeItWaitLongerBeforeItProbes() {
+        talk(2_000);
+        delay(3, 100);
+        talk(2_000);
+        delay(3, 330);
+        long probes = router.counter("link_probes");
+
+        assertThat(talk(2_000)).isZero();
+
+        assertThat(router.counter("link_probes")).isEqualTo(probes);
+    }
+
+    @Test
+    void fullCoresCauseItBeforeAnyNeighbourIsLate() {
+        coreWaits(0, 0, 4, 4);
+        assertThat(router.links.load().latenessMillis()).isPositive();
+
+        talk(16_000);
+        assertThat(router.links.load().latenessMillis()).isZero();
+    }
+
+    @Test
+    void aPauseOrACoarseTimerIsNotTakenForFullCores() {
+        coreWaits(8, 8, 9, 400, 8, 10, 10);
+
+        assertThat(router.links.load().latenessMillis()).isZero();
+    }
+
+    @Test
+    void norIsAThreadThatItsOwnWorkKeepsBusy() {
+        for (int lag : new int[] {0, 30, 30, 30}) router.links.reportLag(lag);
+
+        assertThat(router.links.load().latenessMillis()).isZero();
+    }
+
     @Test
     void theLastFewToRecoverProlongItByAMinuteAtMost() {
         talk(2_000);
@@ -41,9 +78,9 @@ class LatenessTest {
         delay(4, 0);
 
         talk(30_000);
-        assertThat(router.links.latenessMillis()).isPositive();
+        assertThat(router.links.load().latenessMillis()).isPositive();
         talk(50_000); // The lateness of the others took up to 20 s to fade.
-        assertThat(router.links.latenessMillis()).isZero();
+        assertThat(router.links.load().latenessMillis()).isZero();
     }
 
     @Test
@@ -74,6 +111,10 @@ class LatenessTest {
                 .hasSize(6);
     }
 
+    private void coreWaits(int... millis) {
+        for (int each : millis) router.links.load().lag().onCoreWait(each);
+    }
+
     private void delay(int count, int millis) {
         for (Node neighbour : neighbours.subList(0, count)) neighbour.uplink.delayMillis = millis;
     }
@@ -83,7 +124,7 @@ class LatenessTest {
         long most = 0;
         for (int left = millis; left > 0; left -= 200, network.run(200)) {
             for (Link link : links) link.send(new byte[10]);
-            most = Math.max(most, router.links.latenessMillis());
+            most = Math.max(most, router.links.load().latenessMillis());
         }
         return most;
     }

@@ -2,6 +2,8 @@ package org.hollowmere.core.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,16 +136,73 @@ class LivenessTest {
     }
 
     @Test
-    void noLinkIsQuietForAWhileAfterANeighbourHasDied() {
+    void oneNeighboursDeathCostsTheOtherLinksNothing() {
         Node c = network.add();
-        a.dial(b).hold();
+        Node d = network.add();
+        Link dying = a.dial(b);
+        dying.hold();
         a.dial(c).holdQuietly();
+        Link busy = a.connect(d);
         network.run(1_000);
         b.frozen = true;
+        network.log.clear();
+
+        talkOn(busy, 12_000);
+
+        assertThat(dying.isAlive()).isFalse();
+        assertThat(network.sentBy(c)).isEmpty();
+    }
+
+    @Test
+    void whenTwoDieTogetherTheIdleOnesAreCheckedThoughOthersAnswer() {
+        Node c = network.add();
+        Node d = network.add();
+        List<Link> dying = List.of(a.connect(b), a.connect(c));
+        Link idle = a.dial(d);
+        idle.holdQuietly();
+        Link busy = a.connect(network.add());
+        network.run(500);
+        for (Node node : List.of(b, c, d)) node.frozen = true;
+        dying.forEach(link -> link.send(Node.frame(1, 4)));
+
+        talkOn(busy, 3_000);
+
+        assertThat(idle.isSuspected()).isTrue();
+    }
+
+    @Test
+    void whileOthersAnswerADeadNeighbourGetsHalfOfTheProbesAndAsMuchTime() {
+        Link dying = a.connect(b);
+        dying.hold();
+        Link busy = a.connect(network.add());
+        network.run(500);
+        b.frozen = true;
+        network.log.clear();
+        dying.send(Node.frame(1, 4));
+
+        talkOn(busy, 2_700);
+        assertThat(dying.isAlive()).isTrue();
+        talkOn(busy, 600);
+
+        assertThat(dying.isAlive()).isFalse();
+        assertThat(network.sentBy(a))
+                .filteredOn(packet -> packet.to().equals(b.endpoint))
+                .hasSizeLessThanOrEqualTo(11);
+    }
+
+    @Test
+    void onFullCoresOnlyTheLinksToItsOwnGuardsKeepQuickKeepalives() {
+        Node guard = network.add();
+        a.dial(b).hold();
+        Objects.requireNonNull(a.links.dialApart(guard.contact())).hold();
+        for (int waitMillis : new int[] {0, 5, 5, 5, 5, 5}) a.links.load().lag().onCoreWait(waitMillis);
         network.run(5_000);
-        assertThat(keepalivesFrom(c, 25_000)).isBetween(9, 11);
-        network.run(10_000);
-        assertThat(keepalivesFrom(c, 25_000)).isBetween(1, 2);
+
+        assertThat(keepalivesFrom(b, 25_000)).isBetween(1, 2);
+        assertThat(keepalivesFrom(guard, 25_000)).isBetween(9, 11);
+        network.run(25_000);
+        assertThat(keepalivesFrom(b, 25_000)).isBetween(9, 11);
+        assertThat(a.suspicions).isEmpty();
     }
 
     @Test
@@ -232,6 +291,10 @@ class LivenessTest {
         link.send(Node.frame(1, 1100));
         assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(10_000);
         assertThat(a.closings).containsExactly(true);
+    }
+
+    private void talkOn(Link link, int millis) {
+        for (int left = millis; left > 0; left -= 50, network.run(50)) link.send(Node.frame(0, 4));
     }
 
     private int keepalivesFrom(Node node, long millis) {

@@ -58,7 +58,7 @@ class SlowNeighboursTest {
 
         talk(3_000);
 
-        assertThat(router.links.worstDelayMillis()).isZero();
+        assertThat(router.links.load().worstDelayMillis()).isZero();
         assertThat(links.getLast().isAlive()).isFalse();
     }
 
@@ -80,18 +80,18 @@ class SlowNeighboursTest {
         talk(3_000);
 
         assertThat(links).allMatch(Link::isAlive);
-        assertThat(router.links.worstDelayMillis()).isZero();
+        assertThat(router.links.load().worstDelayMillis()).isZero();
     }
 
     @Test
     void itEndsSoonAfterTheyHaveCaughtUp() {
         fallBehind(2, 3_000);
-        assertThat(router.links.worstDelayMillis()).isBetween(2_500L, 3_100L);
+        assertThat(router.links.load().worstDelayMillis()).isBetween(2_500L, 3_100L);
 
         for (Node neighbour : neighbours) neighbour.downlink.delayMillis = 0;
         talk(25_000);
 
-        assertThat(router.links.worstDelayMillis()).isZero();
+        assertThat(router.links.load().worstDelayMillis()).isZero();
     }
 
     /** As a queue grows for a core that does two thirds of what it is given. */

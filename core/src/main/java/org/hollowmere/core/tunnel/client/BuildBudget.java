@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel.client;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.flow.TokenBucket;
+import org.hollowmere.core.link.ThreadLag;
 import org.hollowmere.core.time.Timers;
 
 /**
@@ -25,6 +26,8 @@ final class BuildBudget {
     /** By so many must recent refusals for want of CPU outnumber successes. A few slow or hostile relays cannot cause that. */
     private static final int EXCESS_REFUSALS = 3;
 
+    private static final long VERY_LATE_MILLIS = 120;
+
     private static final long REFUSALS_COUNT_MILLIS = 10_000;
 
     /** While short of CPU, each such refusal holds back all the pools that can wait. */
@@ -32,33 +35,31 @@ final class BuildBudget {
 
     private final Timers timers;
     private final RateMeter excessRefusals = new RateMeter(10_000);
+    private final ThreadLag lag;
     private final LongSupplier lateness;
     private final LongSupplier underWay;
     private final TokenBucket tries;
     private final TokenBucket deferrable;
     private long refusedUntil = Long.MIN_VALUE;
     private long deferUntil = Long.MIN_VALUE;
-    private boolean shortOfCpu;
 
-    BuildBudget(Timers timers, LongSupplier lateness, LongSupplier underWay) {
+    BuildBudget(Timers timers, ThreadLag lag, LongSupplier lateness, LongSupplier underWay) {
         this.timers = timers;
+        this.lag = lag;
         this.lateness = lateness;
         this.underWay = underWay;
         tries = new TokenBucket(timers, 2, 240);
         deferrable = new TokenBucket(timers, DEFERRABLE_PER_SECOND, 1);
     }
 
-    void setShortOfCpu(boolean isShort) {
-        shortOfCpu = isShort;
-    }
-
     /** Whether this router is, or most of its neighbours are. */
     boolean isShortOfCpu() {
-        return shortOfCpu || areOthersShort();
+        return lag.isShort() || areOthersShort();
     }
 
-    boolean isThisRouterShort() {
-        return shortOfCpu;
+    /** The same, but full cores do not count until they make somebody late. */
+    boolean isVeryShortOfCpu() {
+        return lag.isShort() || timers.now() < refusedUntil || lateness.getAsLong() >= VERY_LATE_MILLIS;
     }
 
     /** For a pool that has lost its tunnels. */

@@ -56,9 +56,6 @@ public final class CircuitManager {
     /** One for each link of a tunnel, and one more, so that an owner waits longer than its hops do. */
     private static final int LATE_ROUND_TRIPS = 4;
 
-    /** Far below a severe delay, or the queues would be back before the messages that had waited were through. */
-    private static final long OVERLOAD_ENDS_BELOW_MILLIS = 1_000;
-
     private final Environment env;
     private final Internet internet;
     private final Links links;
@@ -92,7 +89,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        budget = new BuildBudget(env.timers(), links::latenessMillis, this::buildsUnderWay);
+        budget = new BuildBudget(env.timers(), links.load().lag(), links.load()::latenessMillis, this::buildsUnderWay);
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);
@@ -140,10 +137,6 @@ public final class CircuitManager {
 
     public void onEachBuild(Runnable listener) {
         buildListener = listener;
-    }
-
-    public void setShortOfCpu(boolean isShort) {
-        budget.setShortOfCpu(isShort);
     }
 
     public SavedGuards savedGuards() {
@@ -235,7 +228,7 @@ public final class CircuitManager {
 
     /** How much longer than usual a round trip through a live tunnel may take just now. */
     long patienceMillis() {
-        return LATE_ROUND_TRIPS * links.worstDelayMillis();
+        return LATE_ROUND_TRIPS * links.load().worstDelayMillis();
     }
 
     /** For an answer through a tunnel, whose absence would cost the tunnel. */
@@ -244,14 +237,11 @@ public final class CircuitManager {
     }
 
     long latenessMillis() {
-        return links.latenessMillis();
+        return links.load().latenessMillis();
     }
 
-    /** Whether routers are too far behind to carry more. A slow line of our own is no overload: a round trip crosses it only twice. */
     boolean areRoutersOverloaded() {
-        return links.latenessMillis() >= OVERLOAD_ENDS_BELOW_MILLIS
-                && links.wasLatenessSevere()
-                && (budget.isThisRouterShort() || links.isLatenessUneven());
+        return links.load().areRoutersOverloaded();
     }
 
     private long buildsUnderWay() {

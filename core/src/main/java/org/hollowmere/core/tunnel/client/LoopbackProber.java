@@ -37,6 +37,7 @@ final class LoopbackProber {
         private long firstStrikeAt;
         private int strikes;
         private boolean underTest;
+        private boolean awaitsEndOfStall;
         /** It was dropped although no partner was seen to work, so its loss explains no other tunnel's lost loop. */
         private boolean droppedInDoubt;
     }
@@ -60,6 +61,10 @@ final class LoopbackProber {
     void suspect(OwnedTunnel tunnel) {
         History history = tunnel.probeHistory;
         if (env.now() >= history.passedAt + history.backoff) test(tunnel);
+    }
+
+    void onStallEnded(OwnedTunnel tunnel) {
+        if (tunnel.probeHistory.awaitsEndOfStall) test(tunnel);
     }
 
     /** False if the datagram is not a loop's. */
@@ -91,9 +96,15 @@ final class LoopbackProber {
     }
 
     private void test(OwnedTunnel suspect) {
-        if (suspect.probeHistory.underTest) return;
+        if (suspect.probeHistory.underTest || !suspect.isInService()) return;
+        // A hop has named the cause. The tunnel is replaced unless the stall ends at once, and is tested then.
+        suspect.probeHistory.awaitsEndOfStall = suspect.isStalled();
+        if (suspect.isStalled()) return;
         List<OwnedTunnel> partners = partnersOf(suspect);
-        if (!suspect.isInService() || partners.isEmpty()) return;
+        if (partners.isEmpty()) {
+            suspect.health.probe();
+            return;
+        }
         OwnedTunnel partner = partners.get(suspect.probeHistory.strikes % partners.size());
         var out = (OutboundTunnel) (suspect.circuit.inbound ? partner : suspect);
         Lease lease = ((InboundTunnel) (suspect.circuit.inbound ? suspect : partner)).lease();
@@ -135,6 +146,7 @@ final class LoopbackProber {
             return;
         }
         test(suspect);
+        if (isExplained || suspect.isStalled() || loop.partner.isStalled() || !suspect.isInService()) return;
         // The other tunnels in the suspect's direction can show whether the partners work.
         for (OwnedTunnel other : List.copyOf((suspect.circuit.inbound ? inbound : outbound).serving())) suspect(other);
         testPartnerOf(loop);
@@ -151,6 +163,7 @@ final class LoopbackProber {
                 .serving().stream()
                         .filter(partner ->
                                 suspect.circuit.inbound ? mayLoop(partner, suspect) : mayLoop(suspect, partner))
+                        .filter(partner -> !partner.isStalled())
                         .sorted(Comparator.comparingLong((OwnedTunnel partner) -> partner.probeHistory.passedAt)
                                 .reversed())
                         .toList();

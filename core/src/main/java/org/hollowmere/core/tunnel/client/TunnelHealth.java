@@ -132,7 +132,7 @@ final class TunnelHealth {
         if (stalled) return;
         setStalled(true);
         stallTimeout.after(tunnel.circuit.link.isSuspected() ? MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS);
-        tunnel.pool.probeAll(); // Relays often fail together, and an idle tunnel would not show it for seconds.
+        tunnel.pool.onStall(tunnel);
     }
 
     /** Sends an echo, unless the tunnel was seen to work a moment ago. */
@@ -148,7 +148,10 @@ final class TunnelHealth {
         onAlive();
         if (echoesHeard == 1) tunnel.pool.onProven(tunnel);
         else tunnel.pool.onTimed();
-        if (echoesHeard < TIMED_ECHOES && tunnel.isInService()) sendEcho();
+        // In an outage the first echo's time will do.
+        if (echoesHeard < TIMED_ECHOES
+                && tunnel.isInService()
+                && !tunnel.pool.load().hasSeenFailureRecently()) sendEcho();
     }
 
     /** Called when traffic shows that the tunnel works. An outstanding echo is then assumed to be queued behind it. */
@@ -159,8 +162,10 @@ final class TunnelHealth {
         echoWasRepeated = false;
         echoTimeout.cancel();
         stallTimeout.cancel();
-        if (stalled) tunnel.pool.onStallEnding();
+        if (!stalled) return;
+        tunnel.pool.onStallEnding();
         setStalled(false);
+        tunnel.pool.onStallEnded(tunnel);
     }
 
     void close() {

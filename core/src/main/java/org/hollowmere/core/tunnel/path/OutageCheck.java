@@ -37,7 +37,7 @@ final class OutageCheck {
     void onGuardLost(long roundTripMillis) {
         slowestGuardMillis = Math.max(slowestGuardMillis, Math.min(roundTripMillis, HOLD_MILLIS));
         // Among slow neighbours a link fails so late that the line may be back by then.
-        long longer = links.failureDelayMillis();
+        long longer = links.load().failureDelayMillis();
         boolean wasSilent = longer > 0 && !links.hasLineHeldSince(env.now() - HOLD_MILLIS - longer);
         if (suspected || !(wasSilent || isSilent())) return;
         suspected = true;
@@ -53,7 +53,7 @@ final class OutageCheck {
         if (isSilent()) {
             backSince = Timers.NEVER;
         } else if (backSince != Timers.NEVER
-                && links.answeredAt() >= backSince + holdMillis() + links.failureDelayMillis()) {
+                && links.answeredAt() >= backSince + holdMillis() + links.load().failureDelayMillis()) {
             suspected = false;
             backSince = Timers.NEVER;
             slowestGuardMillis = 0;

@@ -2,6 +2,7 @@ package org.hollowmere.core.tunnel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.hollowmere.core.link.ThreadLag;
 import org.hollowmere.core.time.Timers;
 import org.junit.jupiter.api.Test;
 
@@ -9,7 +10,7 @@ class BuildBudgetTest {
     private long lateness;
     private long underWay = 3;
     private final Timers timers = new Timers(0);
-    private final BuildBudget budget = new BuildBudget(timers, () -> lateness, () -> underWay);
+    private final BuildBudget budget = new BuildBudget(timers, new ThreadLag(timers), () -> lateness, () -> underWay);
 
     @Test
     void whileLinksAreLateBuildsWaitForEachOtherAndRepairsGoFirst() {

@@ -107,7 +107,7 @@ public class PeerRpc {
 
     /** How much longer than usual a live peer may take just now. */
     public long delayMillis() {
-        return LATE_ROUND_TRIPS * links.worstDelayMillis();
+        return LATE_ROUND_TRIPS * links.load().worstDelayMillis();
     }
 
     public boolean isUplinkBacklogged() {
