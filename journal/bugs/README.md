@@ -34,6 +34,7 @@ Written by `scripts/journal-index`.
 - [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
+- [Readers at two routers can be shown different copies of one keyed message](two-readers-see-two-copies.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)

@@ -53,3 +53,4 @@ Each is a limit that [the socket's page](../../docs/application-socket.md) state
 ## A later run
 
 At `57242e10`, one of 7,200 new seeds from 1500000 failed. It showed [a message with no text after a move](../bugs/moved-message-comes-again-empty.md), which is mended.
+A run from seed 1600000, after that cure, was stopped before any process had reported its count. It had found [one more fault](../bugs/two-readers-see-two-copies.md), which is open.

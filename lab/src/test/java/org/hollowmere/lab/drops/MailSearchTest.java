@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -107,6 +108,14 @@ class MailSearchTest {
     void aMessageWhoseTextAFileHasErasedIsNotShownEmptyAfterAMove() throws Exception {
         World.run(
                 1_506_380,
+                world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/two-readers-see-two-copies.md", withExceptions = AssertionError.class)
+    void twoReadersAreShownTheSameCopyOfAKeyedMessage() throws Exception {
+        World.run(
+                1_600_886,
                 world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
     }
 

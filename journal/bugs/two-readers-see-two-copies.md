@@ -1,0 +1,10 @@
+# Readers at two routers can be shown different copies of one keyed message
+
+    Findings: new
+    Status: open
+    Test: MailSearchTest.twoReadersAreShownTheSameCopyOfAKeyedMessage (expected to fail)
+    Found by: the mail search (seed 1600886)
+
+A message and its resend were both stored, through different routers. Two readers were connected. One was shown the message, and 27 s later the other was shown the resend, under another name. A program that tells repeats by their names would handle it twice. No host had lied, and nothing was lost up to that point.
+
+**Cause.** Not traced. A third router had just been refused a `delete_mailbox`, which erases picks, so look there first. The seed fails in the same way at `57242e10`.
