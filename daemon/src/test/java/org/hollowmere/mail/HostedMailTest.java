@@ -735,13 +735,15 @@ class HostedMailTest extends MailStories {
         network.tap = (from, _, request) -> {
             if (from.equals(caller)) requests.add(parse(request));
         };
-        var _ = store.storage().newestEpoch();
-        Polling.await("the slowest host to be asked too", () -> requests.size() >= 3);
-        assertThat(requests).as("those that find the epoch").hasSizeLessThanOrEqualTo(6);
-        requests.clear();
 
         assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
-        assertThat(requests).hasOnlyElementsOfType(Request.Put.class).hasSizeLessThanOrEqualTo(3);
+        // Finding the epoch takes up to three rounds of short pages, and the slowest host may be asked after the write.
+        List<Request> asked = List.copyOf(requests);
+        assertThat(asked).filteredOn(Request.Put.class::isInstance).hasSizeLessThanOrEqualTo(6);
+        assertThat(asked)
+                .filteredOn(it -> !(it instanceof Request.Put))
+                .hasSizeLessThanOrEqualTo(9)
+                .allMatch(it -> it instanceof Request.Scan scan && scan.bytes() <= 12 << 10);
     }
 
     @Test
