@@ -1,7 +1,6 @@
 package org.hollowmere.daemon;
 
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,12 +13,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
-import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.RouterConfig;
-import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.api.ApiServer;
@@ -42,8 +39,8 @@ import org.hollowmere.newsroom.host.Notifier;
 import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Harness;
-import org.hollowmere.node.KeystreamRandom;
 import org.hollowmere.node.LocalMemory;
+import org.hollowmere.node.RouterBuilder;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Transport;
 import org.hollowmere.node.Worker;
@@ -53,7 +50,7 @@ import org.hollowmere.text.Problem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One router with its disk and its sockets. This is the only place where the parts are put together. */
+/** One router with its disk, its mailboxes and its sockets for local programs. */
 public final class Daemon implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger("router");
     /** Long enough for the owners of the tunnels that we carry to build others, and to tell their peers. */
@@ -72,20 +69,21 @@ public final class Daemon implements AutoCloseable {
     private final Upkeep upkeep;
     private final TrafficMeter traffic;
 
-    private Daemon(Settings settings, Harness harness, boolean ownsProcess, Deque<AutoCloseable> parts) throws Problem {
+    private Daemon(Settings settings, Harness harness, long memoryBytes, boolean keptApart, Deque<AutoCloseable> parts)
+            throws Problem {
         this.parts = parts;
         directory = new DataDirectory(settings.data());
         parts.push(directory.lock());
-        Role role = Role.of(settings, directory, Runtime.getRuntime().maxMemory());
-        if (ownsProcess) parts.push(SharedMachineLock.enter(role, settings));
+        Role role = Role.of(settings, directory, memoryBytes);
+        if (keptApart) parts.push(SharedMachineLock.enter(role, settings));
         Crypto crypto = role.listed() ? SodiumCrypto.forRelay() : new SodiumCrypto();
-        loop = newLoop(settings, role, harness, crypto);
+        loop = newLoop(
+                settings, role, new RouterBuilder(crypto).harness(harness).memory(memoryBytes), crypto);
         loop.destinations().limitAddresses(role.maxAddresses());
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
         traffic = new TrafficMeter(loop, disk, role.listed() ? directory.trafficFile() : null, settings.monthlyCap());
-        new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
-        LocalMemory memory = LocalMemory.of(Runtime.getRuntime().maxMemory());
+        LocalMemory memory = LocalMemory.of(memoryBytes);
         var arrivals = new Budget(memory.arrivals());
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);
         // After a failed start too, its threads must end before the lock is given up.
@@ -122,21 +120,28 @@ public final class Daemon implements AutoCloseable {
 
     /** For the one router of this process, which is kept apart from the user's other routers. */
     public static Daemon startAsProcess(Settings settings) throws Problem {
-        return start(settings, Harness.NONE, true);
+        return start(settings, Harness.NONE, Runtime.getRuntime().maxMemory(), true)
+                .trimmingTheHeap();
+    }
+
+    /** For a router inside an application, whose heap and collector are not the router's to manage. */
+    public static Daemon startAsGuest(Settings settings, long memoryBytes) throws Problem {
+        return start(settings, Harness.NONE, memoryBytes, true);
     }
 
     /** Returns with every socket open and the router's thread running; joining the network takes a little longer. */
     public static Daemon start(Settings settings, Harness harness) throws Problem {
-        return start(settings, harness, false);
+        return start(settings, harness, Runtime.getRuntime().maxMemory(), false).trimmingTheHeap();
     }
 
-    private static Daemon start(Settings settings, Harness harness, boolean ownsProcess) throws Problem {
+    private static Daemon start(Settings settings, Harness harness, long memoryBytes, boolean keptApart)
+            throws Problem {
         if (!harness.equals(Harness.NONE) && !settings.testnet()) {
             throw new BadSettings("The lab may not instrument a router of a real network.", "Add --testnet.");
         }
         var parts = new ArrayDeque<AutoCloseable>();
         try {
-            var daemon = new Daemon(settings, harness, ownsProcess, parts);
+            var daemon = new Daemon(settings, harness, memoryBytes, keptApart, parts);
             daemon.loop.start();
             String where = settings.bridge() == null ? "on UDP port " + daemon.port() : "behind a bridge";
             LOG.info("Started {}, with data in {}", where, settings.data());
@@ -145,6 +150,11 @@ public final class Daemon implements AutoCloseable {
             closeAll(parts);
             throw e;
         }
+    }
+
+    private Daemon trimmingTheHeap() {
+        loop.execute(() -> new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start());
+        return this;
     }
 
     public RouterLoop loop() {
@@ -247,32 +257,22 @@ public final class Daemon implements AutoCloseable {
         }
     }
 
-    private RouterLoop newLoop(Settings settings, Role role, Harness harness, Crypto crypto) throws Problem {
+    private RouterLoop newLoop(Settings settings, Role role, RouterBuilder builder, Crypto crypto) throws Problem {
         // With a new identity, a host that used to be a relay cannot be dialled by its old contact card.
-        Seed identity = role.listed() ? directory.routerIdentity() : Seed.generate(new SecureRandom());
+        if (role.listed()) builder.identity(directory.routerIdentity());
         byte[] savedPeers = directory.savedPeers();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        List<RouterInfo> cards = bootstrap(settings, internet, savedPeers.length > 0, crypto);
-        Transport transport = Transports.open(settings, role, RouterSetup.namesIpv6(cards, savedPeers), crypto);
+        builder.joinThrough(bootstrap(settings, internet, savedPeers.length > 0, crypto), savedPeers);
+        Transport transport = Transports.open(settings, role, builder.needsIpv6(), crypto);
         parts.push(transport);
         try {
-            RouterConfig config = config(settings, role, transport.endpoint(), internet)
-                    .withMaxGuards(settings.maxGuards())
-                    .withSleep(settings.sleepMillis())
-                    .withMaxAddresses(role.maxAddresses())
-                    .withMaxTunnelsPerAddress(role.maxTunnelsPerAddress(settings));
-            return new RouterLoop(
+            return builder.build(
                     transport,
-                    harness,
-                    network -> new RouterSetup(
-                            config,
-                            identity,
-                            cards,
-                            savedPeers,
-                            crypto,
-                            new KeystreamRandom(crypto),
-                            network,
-                            harness.instruments()));
+                    endpoint -> config(settings, role, endpoint, internet)
+                            .withMaxGuards(settings.maxGuards())
+                            .withSleep(settings.sleepMillis())
+                            .withMaxAddresses(role.maxAddresses())
+                            .withMaxTunnelsPerAddress(role.maxTunnelsPerAddress(settings)));
         } catch (IOException e) {
             throw Problem.cannot("start the router", e, "Check that it may open more files.");
         }

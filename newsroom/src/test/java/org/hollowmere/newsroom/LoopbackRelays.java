@@ -14,14 +14,12 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.RouterConfig;
-import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
-import org.hollowmere.node.Harness;
-import org.hollowmere.node.KeystreamRandom;
+import org.hollowmere.node.RouterBuilder;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.store.platform.Futures;
@@ -75,18 +73,10 @@ final class LoopbackRelays implements AutoCloseable {
         Crypto crypto = new SodiumCrypto(); // It belongs to one thread.
         var config = new RouterConfig(
                 endpoint, Internet.TESTNET, FloodfillPolicy.ALWAYS, UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
-        var loop = new RouterLoop(
-                socket,
-                Harness.NONE,
-                network -> new RouterSetup(
-                        config,
-                        seed,
-                        cards,
-                        new byte[0],
-                        crypto,
-                        new KeystreamRandom(crypto),
-                        network,
-                        Harness.NONE.instruments()));
+        RouterLoop loop = new RouterBuilder(crypto)
+                .identity(seed)
+                .joinThrough(cards, new byte[0])
+                .build(socket, _ -> config);
         loops.add(loop);
         loop.start();
     }

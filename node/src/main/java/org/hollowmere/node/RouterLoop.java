@@ -86,8 +86,7 @@ public final class RouterLoop implements Executor, Reactor {
     private boolean workedSinceFinish;
 
     /** {@code setup} is given the sink through which the router sends packets. */
-    public RouterLoop(Transport transport, Harness harness, Function<PacketSink, RouterSetup> setup)
-            throws IOException {
+    RouterLoop(Transport transport, Harness harness, Function<PacketSink, RouterSetup> setup) throws IOException {
         this(transport, harness, MAX_READING_MILLIS, setup);
     }
 
@@ -97,9 +96,7 @@ public final class RouterLoop implements Executor, Reactor {
         this.transport = transport;
         this.harness = harness;
         wallClock = harness.wallClock();
-        RouterSetup given = setup.apply(harness.outgoing(transport, this))
-                .withCarrier(transport)
-                .withHeap(Runtime.getRuntime().maxMemory());
+        RouterSetup given = setup.apply(harness.outgoing(transport, this)).withCarrier(transport);
         router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
         destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
         whileOnline = new OnlineClock(this, router.sleep(), this::work);

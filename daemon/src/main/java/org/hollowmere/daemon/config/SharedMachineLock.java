@@ -21,19 +21,32 @@ import org.slf4j.LoggerFactory;
  * relay restart. It is the relay that gives way, so that no address is ever kept offline.
  *
  * <p>Each router holds a shared lock on a range of one empty file in memory. The range stands for its role, its network
- * namespace and the IP addresses that it listens on, so a test network on one machine is not refused. A process has
- * one such router, since closing a file gives up all of the process's locks on it.
+ * namespace and the IP addresses that it listens on, so a test network on one machine is not refused. Closing a file
+ * gives up all of a process's locks on it, so the routers that one application embeds share the lock of the first.
  */
 public final class SharedMachineLock {
     private static final int ADDRESS_BITS = 28;
     private static final Closeable NOTHING = () -> {};
 
+    private static Closeable held = NOTHING;
+    private static int holders;
+
     private SharedMachineLock() {}
 
     /** The router counts as running until the result is closed. */
-    public static Closeable enter(Role role, Settings settings) throws BadSettings {
+    public static synchronized Closeable enter(Role role, Settings settings) throws BadSettings {
         // Its operator has said that nothing here is secret.
         if (!role.hidden() && role.mayHaveDestinations()) return NOTHING;
+        if (holders == 0) held = lock(role, settings);
+        holders++;
+        return SharedMachineLock::leave;
+    }
+
+    private static synchronized void leave() throws IOException {
+        if (--holders == 0) held.close();
+    }
+
+    private static Closeable lock(Role role, Settings settings) throws BadSettings {
         try {
             FileChannel file = open();
             try {

@@ -8,21 +8,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterConfig;
-import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.stream.Refused;
-import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.node.Harness;
-import org.hollowmere.node.KeystreamRandom;
+import org.hollowmere.node.RouterBuilder;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Transport;
 import org.hollowmere.node.UdpSocket;
@@ -93,34 +90,25 @@ public final class ClientRouter implements AutoCloseable {
             Harness harness)
             throws Problem {
         byte[] earlierWitnesses = witnesses.load();
-        Crypto crypto = new SodiumCrypto();
         Internet internet = internetOf(joining);
         List<RouterInfo> cards = cardsOf(joining);
         if (savedPeers.length == 0) checkCards(joining);
         try {
-            boolean knowsIpv6 = RouterSetup.namesIpv6(cards, savedPeers);
+            RouterBuilder builder = new RouterBuilder(new SodiumCrypto())
+                    .joinThrough(cards, savedPeers)
+                    .harness(harness);
+            boolean knowsIpv6 = builder.needsIpv6();
             Transport transport = address != null
                     ? UdpSocket.bind(address)
                     : joining.bridges().isEmpty()
                             ? UdpSocket.bindForClient(0, knowsIpv6)
                             : BridgeTransport.open(joining.bridges(), knowsIpv6);
-            Endpoint endpoint = transport.endpoint();
-            RouterConfig config = joining.testnet() && areOnOneMachine(cards)
-                    ? RouterConfig.client(endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)
-                    : RouterConfig.errand(endpoint, internet, joining.upKbit());
-            var random = new KeystreamRandom(crypto);
-            var loop = new RouterLoop(
+            RouterLoop loop = builder.build(
                     transport,
-                    harness,
-                    network -> new RouterSetup(
-                            config,
-                            Seed.generate(random),
-                            cards,
-                            savedPeers,
-                            crypto,
-                            random,
-                            network,
-                            harness.instruments()));
+                    endpoint -> joining.testnet() && areOnOneMachine(cards)
+                            ? RouterConfig.client(
+                                    endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)
+                            : RouterConfig.errand(endpoint, internet, joining.upKbit()));
             var writer = new WitnessWriter(witnesses, Thread::startVirtualThread);
             // Before the first turn, or a checkpoint could replace the earlier witnesses without naming them.
             restore(earlierWitnesses, loop.router());
